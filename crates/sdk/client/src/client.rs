@@ -22,6 +22,8 @@ use crate::{
     verification::{Verifier, check_min_height},
 };
 
+const DEFAULT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// After this time without a response to a read, the next node is asked too.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
@@ -35,6 +37,7 @@ pub struct ClientOptions {
     pub read_timeout: Duration,
     /// Total time of a transaction, with all its attempts. A batch stops after this time without
     /// progress. It should exceed `expiry_blocks` block intervals, after which outcomes are final.
+    /// The default of 120 s becomes 120 block intervals if those are longer, so that a refusal can end.
     pub transaction_timeout: Duration,
     /// Reads reflect every block that one of three nodes had finalized this long ago.
     pub max_staleness: Duration,
@@ -55,7 +58,7 @@ impl Default for ClientOptions {
         Self {
             request_timeout: Duration::from_secs(5),
             read_timeout: Duration::from_secs(15),
-            transaction_timeout: Duration::from_secs(120),
+            transaction_timeout: DEFAULT_TRANSACTION_TIMEOUT,
             max_staleness: Duration::from_secs(1),
             expiry_blocks: 48,
             shuffle_endpoints: true,
@@ -90,8 +93,12 @@ impl Client {
     pub fn new(
         spec: Arc<ChainSpec>,
         endpoints: impl IntoIterator<Item = impl Into<Endpoint>>,
-        options: ClientOptions,
+        mut options: ClientOptions,
     ) -> Result<Self, ClientError> {
+        if options.transaction_timeout == DEFAULT_TRANSACTION_TIMEOUT {
+            options.transaction_timeout *= spec.parameters().block_interval_ms.max(1000);
+            options.transaction_timeout /= 1000;
+        }
         let mut endpoints: Vec<Endpoint> = endpoints.into_iter().map(Into::into).collect();
         if options.shuffle_endpoints {
             endpoints.shuffle(&mut rand::rng());
@@ -114,6 +121,11 @@ impl Client {
             page_duration: Default::default(),
             scanned_balances: Default::default(),
         })
+    }
+
+    /// Returns the total time of a transaction.
+    pub fn get_transaction_timeout(&self) -> Duration {
+        self.options.transaction_timeout
     }
 
     /// The chain's genesis and derived tables.

@@ -86,7 +86,7 @@ impl NodePool {
         if endpoints.is_empty() {
             return Err(NodeError::Configuration("the list of nodes is empty".to_owned()));
         }
-        let limits = Arc::new(RequestLimits::from_file_limit());
+        let limits = Arc::new(RequestLimits::from_file_limit(endpoints.len()));
         let max_idle_count = limits.idle_connection_count.div_ceil(endpoints.len());
         let http_client = transport.build_bounded_client(max_idle_count)?;
         let (mut nodes, mut locations) = (Vec::new(), Vec::new());
@@ -291,7 +291,7 @@ impl<'a, T> Call<'a, T> {
                 self.start_times.insert(index, last_start);
                 probed_index = Some(index).filter(|_| self.is_long_wait && indexes.len() > 0);
                 let response = async move { (index, request(&pool.nodes[index]).await) };
-                requests.push(pool.limits.limit_requests(self.is_long_wait, response));
+                requests.push(pool.limits.limit_requests(index, self.is_long_wait, response));
                 continue;
             }
             let wake_time = if is_due { earliest_start } else { last_start + hedge_delay };

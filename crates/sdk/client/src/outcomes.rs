@@ -57,8 +57,9 @@ impl OpenAttempts {
 
     /// Reports no expiry of the attempt at `index` below `height`. A refusal of its key would become
     /// a rejection, which must also hold for the earlier attempts with its payment id.
-    pub fn postpone_expiry(&mut self, index: usize, height: Height) {
-        self.min_expiry_heights.insert(index, height);
+    /// Only the first call for `index` counts, and its height is returned.
+    pub fn postpone_expiry(&mut self, index: usize, height: Height) -> Height {
+        *self.min_expiry_heights.entry(index).or_insert(height)
     }
 
     pub fn remove_attempt(&mut self, index: usize) {

@@ -137,8 +137,7 @@ impl<'a> ShardBatch<'a> {
         for (index, refusal) in self.outbox.iter_refusals() {
             may_be_final |= !refusal.is_temporary();
             if is_key_refusal(refusal) {
-                let created_after = self.attempts[index].attempt.created_after;
-                self.open.postpone_expiry(index, client.compute_last_expiry_height(created_after));
+                self.open.postpone_expiry(index, client.compute_last_expiry_height(height));
             }
             if !self.refusals.get(&index).is_some_and(is_key_refusal) {
                 self.refusals.insert(index, refusal.clone());

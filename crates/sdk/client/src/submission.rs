@@ -404,16 +404,18 @@ impl Submission<'_> {
     /// Returns the proved result of the attempt, if it has one after a node's `error`.
     async fn find_outcome(&self, error: &NodeError) -> Option<SubmissionResult> {
         let Self { client, signed, id, .. } = *self;
-        if client.get_recent_height().await.ok()? < id.expiry_height && error.is_temporary() {
+        let height = client.get_recent_height().await.ok()?;
+        if height < id.expiry_height && error.is_temporary() {
             return None;
         }
         if let Some(rejection) = client.confirm_invalidity(signed, error) {
             return Some(Err(ClientError::from(rejection).into()));
         }
         let mut open = self.open.lock().await;
-        let last_height = client.compute_last_expiry_height(signed.attempt.created_after);
+        // Other calls may have signed attempts since this one was stored.
+        let mut last_height = client.compute_last_expiry_height(height);
         if is_key_refusal(error) {
-            open.postpone_expiry(0, last_height);
+            last_height = open.postpone_expiry(0, last_height);
         }
         let mut receipts = open.poll_receipts(client).await.ok()?;
         if receipts.is_empty() && client.confirm_key_refusal(signed, error).await.is_some() {

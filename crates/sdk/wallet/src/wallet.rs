@@ -48,7 +48,7 @@ pub struct NetworkArguments {
     /// Use only these API URLs; repeat the option or separate them with commas
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
-    /// Stop a transaction after this many seconds, and a payout after that many without progress
+    /// Stop a transaction after this many seconds, and a payout after that many without progress; the default is at least 120 blocks
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
 }
@@ -153,11 +153,11 @@ impl Wallet {
         let client =
             Client::new(spec.into(), endpoints, options)?.with_saved_height(saved_height.height);
         Ok(Self {
+            deadline: Instant::now() + client.get_transaction_timeout(),
             client,
             test_accounts,
             genesis_path,
             saved_height,
-            deadline: Instant::now() + timeout,
         })
     }
 

@@ -1,5 +1,5 @@
-//! The time by which tokens expire. A finalized block proves that its time has come, so a wall clock
-//! that is behind revives no token. One that is far ahead of the chain is in doubt.
+//! The time by which tokens expire. A token must be valid by both the wall clock and the chain, so
+//! neither revives one. If the two differ widely and disagree about it, the refusal is retryable.
 
 use std::time::UNIX_EPOCH;
 
@@ -28,13 +28,18 @@ impl TokenClock {
         }
     }
 
-    /// Fails if the node cannot tell whether the wall clock or the chain time is right.
+    /// Fails if the wall clock is so far ahead of the chain that it would expire all fresh tokens.
     pub fn check_agreement(self) -> Result<(), Problem> {
-        if self.wall_seconds.saturating_sub(self.chain_seconds) <= self.max_lead_seconds {
+        self.check_difference(self.wall_seconds.saturating_sub(self.chain_seconds))
+    }
+
+    /// Fails if the node cannot tell whether the wall clock or the chain time is right.
+    pub fn check_difference(self, difference_seconds: u64) -> Result<(), Problem> {
+        if difference_seconds <= self.max_lead_seconds {
             return Ok(());
         }
         let detail = format!(
-            "the node's clock is over {} s ahead of its latest block, so it cannot tell whether an \
+            "the node's clock differs by over {} s from its latest block, so it cannot tell whether an \
              access token has expired; use another node",
             self.max_lead_seconds
         );

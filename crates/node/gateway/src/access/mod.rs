@@ -74,11 +74,13 @@ impl Caller {
     pub fn check_validity(&self, gateway: &Gateway) -> Result<(), Problem> {
         let Self::Holder(access, grant) = self else { return Ok(()) };
         let (policy, clock) = (access.get_policy()?, TokenClock::from_gateway(gateway));
-        policy.check_grant(grant, clock.chain_seconds)?;
-        if grant.claims.expiry_unix_seconds > clock.wall_seconds {
+        let [earlier, later] =
+            [u64::min, u64::max].map(|select| select(clock.chain_seconds, clock.wall_seconds));
+        policy.check_grant(grant, earlier)?;
+        if grant.claims.expiry_unix_seconds > later {
             return Ok(());
         }
-        clock.check_agreement().and(policy.check_grant(grant, clock.wall_seconds))
+        clock.check_difference(later - earlier).and(policy.check_grant(grant, later))
     }
 
     pub fn has_role(&self, role: Role) -> bool {

@@ -418,7 +418,7 @@ async fn wrong_clock_revives_no_token_and_refuses_none_finally() {
     for (chain_offset, expected) in [
         (-7200, [Some(NodeBehind), None, Some(NodeBehind)]),
         (600, [Some(Unauthenticated), None, None]),
-        (7200, [Some(Unauthenticated), Some(Unauthenticated), None]),
+        (7200, [Some(Unauthenticated), Some(NodeBehind), None]),
     ] {
         server.set_chain_time(chain_offset);
         let actual = [
@@ -430,6 +430,16 @@ async fn wrong_clock_revives_no_token_and_refuses_none_finally() {
     }
     server.access.set_policy(None);
     assert_eq!(server.get_path(routes::READINESS, "").await, Some(NodeBehind));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn accepts_a_fresh_token_while_the_chain_time_is_ahead() {
+    let mut server = Server::start().await;
+    let token = server
+        .sign_token(&Claims { expiry_unix_seconds: read_wall_seconds() + 900, ..create_claims() });
+    server.set_chain_time(1500);
+    assert_eq!(server.get_path(routes::HEAD, &token).await, None, "known issue");
 }
 
 #[tokio::test]

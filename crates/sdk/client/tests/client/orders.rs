@@ -49,6 +49,35 @@ async fn rejects_a_repeat_only_once_every_earlier_attempt_has_expired() {
 }
 
 #[tokio::test]
+async fn rejects_a_stored_attempt_only_once_later_ones_have_expired() {
+    let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
+    let (client, id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
+    let stored =
+        client.prepare_attempt(&create_wrong_sender(), Some(id), transfer.clone(), Some(999)).await;
+    let stored = client.sign_attempts(&create_wrong_sender(), vec![stored.unwrap()]).await.unwrap();
+    client.wait_for_height(stored[0].attempt.created_after.saturating_add(8)).await.unwrap();
+    let later =
+        client.prepare_attempt(&create_sender(), Some(id), transfer, Some(999)).await.unwrap();
+    let error = client.submit_signed_attempt(&stored[0]).await.unwrap_err().error;
+    assert!(matches!(error, ClientError::Rejected(_)), "{error:?}");
+    assert!(client.get_verified_height() >= later.transaction.expiry_height);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn rejects_no_expired_id_whose_successor_is_in_flight() {
+    let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
+    let (client, id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
+    network.chain.lock().pass_payment_window();
+    let successor = derive_successor_id(client.spec(), id);
+    let in_flight =
+        client.prepare_payment(&create_sender(), successor, transfer.clone()).await.unwrap();
+    let result = client.execute_payment(&create_sender(), id, transfer).await;
+    let is_live = client.get_verified_height() < in_flight.transaction.expiry_height;
+    assert!(!(is_live && matches!(result, Err(ClientError::Rejected(_)))), "known issue");
+}
+
+#[tokio::test]
 async fn refused_repeat_returns_the_outcome_of_an_attempt_in_flight() {
     let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
     let (client, id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
