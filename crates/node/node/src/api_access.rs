@@ -62,6 +62,16 @@ fn is_valid_origin(origin: &str) -> bool {
         })
 }
 
+/// Browsers omit the default port from an origin.
+fn normalize_origin(origin: &str) -> String {
+    let port = match origin.split_once("://") {
+        Some(("http", _)) => ":80",
+        Some(("https", _)) => ":443",
+        _ => "",
+    };
+    origin.strip_suffix(port).unwrap_or(origin).to_owned()
+}
+
 fn check_config(config: &ApiConfig, is_test_network: bool) -> Result<(), ApiAccessError> {
     if config.tls_certificate_file.is_some() != config.tls_key_file.is_some() {
         return Err(ApiAccessError::IncompleteTls);
@@ -169,10 +179,11 @@ pub(crate) fn start_api_access(
         .transpose()?;
     // Without tokens, any page that a user visits could read the ledger through that user's browser.
     let default_origins = || Vec::from_iter(access.is_some().then(|| "*".to_owned()));
+    let origins = config.allowed_origins.clone().unwrap_or_else(default_origins);
     Ok(ServerOptions {
         trusted_proxies: config.trusted_proxies[..].into(),
         tls: tls_paths.map(|paths| start_tls(paths.into(), runtime)).transpose()?,
-        allowed_origins: config.allowed_origins.clone().unwrap_or_else(default_origins),
+        allowed_origins: origins.iter().map(|origin| normalize_origin(origin)).collect(),
         access,
         ..ServerOptions::default()
     })
@@ -183,6 +194,19 @@ mod tests {
     use basalt_config::NodeConfig;
 
     use super::{ApiAccessError::*, *};
+
+    #[test]
+    fn removes_only_the_default_port_from_an_origin() {
+        for (origin, expected) in [
+            ("https://a.example:443", "https://a.example"),
+            ("http://[::1]:80", "http://[::1]"),
+            ("http://a.example:443", "http://a.example:443"),
+            ("https://a.example:8443", "https://a.example:8443"),
+            ("*", "*"),
+        ] {
+            assert_eq!(normalize_origin(origin), expected);
+        }
+    }
 
     #[test]
     fn listens_beyond_loopback_only_with_tokens_and_tls_or_an_explicit_setting() {

@@ -1,6 +1,7 @@
 //! Who may call the API: tokens, their scopes and their rate limits.
 
 mod clock;
+mod issuer_key;
 mod token;
 
 use std::collections::HashMap;

@@ -1,13 +1,16 @@
 //! Access tokens: JSON Web Tokens (RFC 7519), and the file that names their issuers and revocations.
 
-use std::collections::BTreeSet;
-use std::{fmt::Display, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt::Display, sync::Arc, time::UNIX_EPOCH};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_types::{AccountId, Hash};
-use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, EncodingKey, Header, Validation};
-use serde::{Deserialize, Serialize};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+
+use super::issuer_key::IssuerKey;
 
 /// A token without a `kid` is checked against each key.
 const MAX_KEYS: usize = 16;
@@ -15,6 +18,8 @@ const MAX_KEYS: usize = 16;
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// The end of the year 9999. A later `exp` is in milliseconds by mistake, and would never expire.
 const MAX_EXPIRY_UNIX_SECONDS: u64 = 253_402_300_799;
+/// An issuer often sets `nbf` to its current time, and its clock may be ahead of the node's.
+const NOT_BEFORE_LEEWAY_SECONDS: f64 = 5.0;
 /// The PKCS #8 encoding of an Ed25519 key, up to its seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -52,17 +57,72 @@ pub struct Claims {
     #[serde(rename = "jti", default)]
     pub id: Option<String>,
     /// The Unix time from which the token is invalid.
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "deserialize_unix_seconds")]
     pub expiry_unix_seconds: u64,
     /// The accounts that the holder may read and send from.
     #[serde(default)]
     pub accounts: BTreeSet<AccountId>,
     /// Further permissions.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_roles")]
     pub roles: Vec<Role>,
     /// The limit at each node. With 0, the holder can submit nothing.
     #[serde(default)]
     pub transfers_per_second: u32,
+}
+
+/// Rounds down, because RFC 7519 permits a fraction.
+fn deserialize_unix_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    f64::deserialize(deserializer).map(|seconds| seconds as u64)
+}
+
+/// Skips the roles that an identity provider adds for other services.
+fn deserialize_roles<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Role>, D::Error> {
+    let values = Vec::<Value>::deserialize(deserializer)?;
+    Ok(values.iter().filter_map(|value| value.as_str()?.parse().ok()).collect())
+}
+
+#[derive(Deserialize)]
+struct TokenHeader {
+    alg: String,
+    kid: Option<String>,
+    /// Extensions that a verifier must understand. None is supported.
+    crit: Option<Value>,
+}
+
+/// The claims that only the verification of a token needs.
+#[derive(Deserialize)]
+struct Restrictions {
+    aud: Option<Value>,
+    nbf: Option<f64>,
+}
+
+/// The decoded parts of a token, which is not yet verified.
+struct SignedToken<'a> {
+    header: TokenHeader,
+    payload: Vec<u8>,
+    message: &'a str,
+    signature: Vec<u8>,
+}
+
+impl<'a> SignedToken<'a> {
+    fn parse(token: &'a [u8]) -> Option<Self> {
+        let text = str::from_utf8(token).ok().filter(|_| token.len() <= MAX_TOKEN_BYTES)?;
+        let (message, signature) = text.rsplit_once('.')?;
+        let (header, payload) = message.split_once('.')?;
+        let decode_part = |part| BASE64_URL_SAFE_NO_PAD.decode(part).ok();
+        let header = serde_json::from_slice(&decode_part(header)?).ok()?;
+        Some(Self {
+            header,
+            payload: decode_part(payload)?,
+            message,
+            signature: decode_part(signature)?,
+        })
+    }
+
+    fn parse_claims<T: serde::de::DeserializeOwned>(&self) -> Result<T, Problem> {
+        serde_json::from_slice(&self.payload)
+            .map_err(|error| build_token_problem(format!("has invalid claims: {error}")))
+    }
 }
 
 /// An Ed25519 key that signs tokens.
@@ -75,8 +135,9 @@ impl TokenIssuer {
     }
 
     /// Returns the public key, for [`AccessFile::keys`].
-    pub fn to_jwk(&self) -> Jwk {
-        Jwk::from_encoding_key(&self.0, Algorithm::EdDSA).expect("every seed is a valid key")
+    pub fn to_jwk(&self) -> Value {
+        let jwk = Jwk::from_encoding_key(&self.0, Algorithm::EdDSA);
+        serde_json::json!(jwk.expect("every seed is a valid key"))
     }
 
     /// Returns a token that is valid only on the chain `chain_id`.
@@ -90,43 +151,46 @@ impl TokenIssuer {
 
 /// The content of `api.access_file`: a JSON Web Key Set (RFC 7517) with the revocations.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct AccessFile {
-    /// The public keys of the issuers.
-    pub keys: Vec<Jwk>,
+    /// The public keys of the issuers. Those that cannot verify tokens are skipped.
+    pub keys: Vec<Value>,
     /// The `jti` of each revoked token.
     #[serde(default)]
     pub revoked_ids: BTreeSet<String>,
     /// Each `sub` whose tokens are all revoked.
     #[serde(default)]
     pub revoked_subjects: BTreeSet<String>,
+    /// Further members of an issuer's published set, which have no effect.
+    #[serde(flatten)]
+    pub other_members: BTreeMap<String, Value>,
 }
 
-/// An [`AccessFile`] has too many keys, or one that cannot verify tokens.
+/// An [`AccessFile`] is unsafe, or has no usable key.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AccessFileError {
     #[error("keys has {0} items, the limit is {MAX_KEYS}")]
     TooManyKeys(usize),
-    #[error("the key at index {0} is no public key of Ed25519, ECDSA or RSA")]
-    UnusableKey(usize),
-}
-
-struct IssuerKey {
-    jwk: Arc<Jwk>,
-    key: DecodingKey,
-    validation: Validation,
+    #[error("the key at index {0} is secret; nodes need only public keys")]
+    SecretKey(usize),
+    #[error(
+        "no key verifies signatures with Ed25519, P-256, P-384, P-521 or RSA of 2048 to 8192 bits"
+    )]
+    NoUsableKey,
+    #[error("the member {0:?} revokes nothing, expected revoked_ids or revoked_subjects")]
+    UnknownRevocation(String),
 }
 
 /// A token whose signature is verified.
 pub(crate) struct Grant {
     pub claims: Claims,
-    issuer: Arc<Jwk>,
+    issuer: Arc<IssuerKey>,
 }
 
 /// Decides which tokens are valid.
 pub struct TokenPolicy {
-    keys: Vec<IssuerKey>,
+    audience: Value,
+    keys: Vec<Arc<IssuerKey>>,
     file: AccessFile,
 }
 
@@ -140,19 +204,31 @@ impl TokenPolicy {
         if file.keys.len() > MAX_KEYS {
             return Err(AccessFileError::TooManyKeys(file.keys.len()));
         }
-        let keys = file.keys.iter().enumerate().map(|(index, jwk)| {
-            // With a symmetric key, every node could issue tokens.
-            let key = DecodingKey::from_jwk(jwk).ok();
-            let key = key.filter(|key| key.family() != AlgorithmFamily::Hmac);
-            let key = key.ok_or(AccessFileError::UnusableKey(index))?;
-            let mut validation = Validation::new_for_family(key.family());
-            validation.set_audience(&[chain_id]);
-            validation.set_required_spec_claims(&["aud"]);
-            // `check_grant` checks the expiry, without leeway.
-            (validation.validate_exp, validation.validate_nbf) = (false, true);
-            Ok(IssuerKey { jwk: jwk.clone().into(), key, validation })
-        });
-        Ok(Self { keys: keys.collect::<Result<_, _>>()?, file })
+        // With a private or symmetric key, every node could issue tokens.
+        let is_secret = |jwk: &Value| jwk.get("d").or(jwk.get("k")).is_some_and(Value::is_string);
+        if let Some(index) = file.keys.iter().position(is_secret) {
+            return Err(AccessFileError::SecretKey(index));
+        }
+        // RFC 7517 ignores unknown members, but a misspelled revocation must not leave a token valid.
+        let is_revocation = |name: &&String| name.to_lowercase().contains("revo");
+        if let Some(name) = file.other_members.keys().find(is_revocation) {
+            return Err(AccessFileError::UnknownRevocation(name.clone()));
+        }
+        let mut keys = Vec::new();
+        for (index, jwk) in file.keys.iter().enumerate() {
+            let issuer_keys = IssuerKey::parse_jwk(jwk);
+            if issuer_keys.is_empty() {
+                tracing::warn!(
+                    index,
+                    "skipping a key of the access file that cannot verify tokens"
+                );
+            }
+            keys.extend(issuer_keys.into_iter().map(Arc::new));
+        }
+        if keys.is_empty() && !file.keys.is_empty() {
+            return Err(AccessFileError::NoUsableKey);
+        }
+        Ok(Self { audience: chain_id.to_string().into(), keys, file })
     }
 
     /// Returns the claims of `token` if it is valid at `unix_seconds`.
@@ -162,29 +238,30 @@ impl TokenPolicy {
     }
 
     pub(super) fn verify_token(&self, token: &[u8]) -> Result<Grant, Problem> {
-        use jsonwebtoken::errors::ErrorKind;
-        let header =
-            jsonwebtoken::decode_header(token).ok().filter(|_| token.len() <= MAX_TOKEN_BYTES);
-        let header = header.ok_or_else(|| {
+        let token = SignedToken::parse(token).ok_or_else(|| {
             build_token_problem(format!("is no JSON Web Token of at most {MAX_TOKEN_BYTES} bytes"))
         })?;
-        for IssuerKey { jwk, key, validation } in &self.keys {
-            if header.kid.as_ref().zip(jwk.common.key_id.as_ref()).is_some_and(|(a, b)| a != b) {
-                continue;
-            }
-            let cause = match jsonwebtoken::decode(token, key, validation) {
-                Ok(data) => return Ok(Grant { claims: data.claims, issuer: jwk.clone() }),
-                Err(error) => match error.into_kind() {
-                    ErrorKind::InvalidAudience => "is for another chain".to_owned(),
-                    ErrorKind::ImmatureSignature => "is not yet valid".to_owned(),
-                    ErrorKind::MissingRequiredClaim(name) => format!("lacks the claim {name}"),
-                    ErrorKind::Json(error) => format!("has invalid claims: {error}"),
-                    _ => continue,
-                },
-            };
-            return Err(build_token_problem(cause));
+        let TokenHeader { alg, kid, crit } = &token.header;
+        if crit.is_some() {
+            return Err(build_token_problem("has the unsupported header parameter crit"));
         }
-        Err(build_token_problem("has no valid signature of a trusted issuer"))
+        let mut keys = self.keys.iter().filter(|key| key.matches_header(alg, kid.as_deref()));
+        let issuer =
+            keys.find(|key| key.verify_signature(token.message.as_bytes(), &token.signature));
+        let issuer = issuer
+            .ok_or_else(|| build_token_problem("has no valid signature of a trusted issuer"))?;
+        let Restrictions { aud, nbf } = token.parse_claims()?;
+        let audience = aud.ok_or_else(|| build_token_problem("lacks the claim aud"))?;
+        if audience != self.audience
+            && !audience.as_array().is_some_and(|all| all.contains(&self.audience))
+        {
+            return Err(build_token_problem("is for another chain"));
+        }
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        if nbf.is_some_and(|start| start > unix_seconds + NOT_BEFORE_LEEWAY_SECONDS) {
+            return Err(build_token_problem("is not yet valid"));
+        }
+        Ok(Grant { claims: token.parse_claims()?, issuer: issuer.clone() })
     }
 
     /// Checks what can change after a token's verification.
@@ -199,8 +276,7 @@ impl TokenPolicy {
         }
         if self.file.revoked_subjects.contains(subject)
             || id.as_ref().is_some_and(|id| self.file.revoked_ids.contains(id))
-            // These parameters are the public key. Its metadata, such as `kid`, may change.
-            || !self.keys.iter().any(|key| key.jwk.algorithm == grant.issuer.algorithm)
+            || !self.keys.iter().any(|key| key.is_equivalent(&grant.issuer))
         {
             return Err(build_token_problem("is revoked"));
         }
@@ -210,5 +286,8 @@ impl TokenPolicy {
 
 /// Returns the `jti` of `token`, without verifying it.
 pub fn read_token_id(token: &str) -> Option<String> {
-    jsonwebtoken::dangerous::insecure_decode::<Claims>(token).ok()?.claims.id
+    SignedToken::parse(token.as_bytes())?.parse_claims::<Claims>().ok()?.id
 }
+
+#[cfg(test)]
+mod tests;

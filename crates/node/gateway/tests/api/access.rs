@@ -300,7 +300,7 @@ async fn refuses_expired_foreign_and_altered_tokens() {
     );
     let symmetric = json!({"keys": [{"kty": "oct", "k": "A".repeat(43)}]});
     let result = TokenPolicy::new(chain_id, serde_json::from_value(symmetric).unwrap());
-    assert_eq!(result.err(), Some(AccessFileError::UnusableKey(0)));
+    assert_eq!(result.err(), Some(AccessFileError::SecretKey(0)));
 }
 
 #[tokio::test]
@@ -537,7 +537,7 @@ async fn new_metadata_of_an_issuer_key_revokes_no_token() {
     let server = Server::start().await;
     let token = server.sign_token(&create_claims());
     assert_eq!(server.get_path(routes::HEAD, &token).await, None);
-    server.set_file(|file| file.keys[1].common.key_id = Some("first".into()));
+    server.set_file(|file| file.keys[1]["kid"] = "first".into());
     // The connection has cached the token's verification.
     assert_eq!(server.get_path(routes::HEAD, &token).await, None);
 }
