@@ -9,11 +9,12 @@ import re
 import signal
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from email.utils import formatdate
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
+from playwright.sync_api import Error as PlaywrightError
 from playwright.sync_api import expect, sync_playwright
 
 from basalt_ledger import SigningKey, create_payment_id, format_account_id, format_payment_id
@@ -76,6 +77,7 @@ class ScriptedNode:
     def __init__(self, page):
         self.page, self.url, self.is_reachable = page, page.url, True
         self.height = self.time_seconds = 100
+        self.transaction_count = 0
         # The height from which each validator no longer acknowledges.
         self.absence_heights = {}
         self.status, shard_list = (
@@ -102,10 +104,11 @@ class ScriptedNode:
 
     def build_block(self, height):
         absent_ids = [id_ for id_, first in self.absence_heights.items() if height >= first]
-        lists = ("transaction_counts", "delay_blocks", "witness_bytes", "certified_after_ms")
+        lists = ("delay_blocks", "witness_bytes", "certified_after_ms")
         return {field: [0, 0] for field in lists} | {
             "chain_id": self.status["chain_id"],
             "height": height,
+            "transaction_counts": [self.transaction_count, 0],
             "hash": str(height),
             "timestamp_ms": 1000 * height,
             "absent_validators": absent_ids,
@@ -322,17 +325,53 @@ def test_resuming_chain_is_not_halted_despite_its_old_timestamps(node):
     expect(condition).to_have_class(re.compile("error"))
 
 
-@pytest.mark.parametrize("phase", ["observing", "voting"])
-def test_blocks_of_a_constant_age_show_that_the_chain_time_is_behind(page, node, phase):
-    node.time_seconds, node.status["phase"] = 4000, phase
+@pytest.mark.parametrize(
+    ("phase", "time_seconds", "transaction_count", "expected"),
+    [
+        ("observing", 4000, 0, "Payments paused"),
+        ("voting", 4000, 0, "Payments paused"),
+        ("observing", 4000, 1, "Degraded"),
+        ("voting", 130, 0, "Degraded"),
+    ],
+)
+def test_blocks_of_a_constant_age_show_that_the_chain_time_is_behind(
+    page, node, phase, time_seconds, transaction_count, expected
+):
+    node.time_seconds, node.status["phase"] = time_seconds, phase
+    node.transaction_count = transaction_count
     condition, problems = node.load_page()
     wait_for_text(condition, "No recent block")
     for _ in range(6):
         node.height, node.time_seconds = node.height + 1, node.time_seconds + 1
         expect(page.locator("#height")).to_have_text(str(node.height))
-    expect(condition).to_have_text("Degraded")
+    expect(condition).to_have_text(expected)
     expect(problems).to_contain_text("The chain time is behind this node's clock")
     wait_for_text(condition, "No recent block")
+
+
+def test_observer_and_wallet_report_paused_payments_after_a_long_halt(
+    open_page, start_localnet, basalt_binary, faketime_library
+):
+    localnet = start_localnet("--block-interval-ms=500", "--observers=1")
+    assert run_wallet(basalt_binary, localnet, "status")["is_paused"] is False
+    nodes = localnet.network["nodes"]
+    page = open_page(nodes[-1]["api_url"])
+    expect(page.get_by_role("status")).to_have_text("Live")
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    expect(page.get_by_role("status")).to_have_text("No answer")
+    clock = {"LD_PRELOAD": faketime_library, "FAKETIME": "+2h", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    with ExitStack() as stack:
+        for node in nodes:
+            command = [basalt_binary, "node", "--home", node["home"]]
+            process = stack.enter_context(subprocess.Popen(command, env=os.environ | clock))
+            stack.callback(process.kill)
+        expect(page.get_by_role("status")).to_have_text("Payments paused")
+        for node in (nodes[0], nodes[-1]):
+            options = [f"--network={localnet.network_file}", f"--node={node['api_url']}"]
+            text = subprocess.check_output([basalt_binary, "status", *options], text=True)
+            assert "Payments paused" in text
+            assert "active" not in text
 
 
 def test_stalled_shard_counts_replicas_that_have_just_stopped(node):
@@ -477,6 +516,111 @@ def test_lookup_shows_a_hold_and_its_partial_settlement(page, localnet, basalt_b
     check_layout(page, tmp_path / "settlement")
     result.get_by_role("link", name=hold["id"]).click()
     expect(result).to_contain_text("TypeHold")
+
+
+@pytest.mark.parametrize(
+    ("number", "end_options", "state", "paid_amount"),
+    [
+        (884, ["settle"], "Settled in full", 25),
+        (888, ["settle", "--amount=10"], "Settled in part", 10),
+        (892, ["void"], "Voided", 0),
+        (896, None, "Expired", 0),
+    ],
+)
+def test_page_and_wallet_show_the_outcome_of_a_hold(
+    page, localnet, basalt_binary, tmp_path, number, end_options, state, paid_amount
+):
+    options = [f"--leg={number},{number + 1},USD,25", f"--settler={number + 2}"]
+    options.append(f"--expires-in={3600 if end_options else 30}")
+    hold = run_wallet(basalt_binary, localnet, "hold", "create", *options)
+    result = submit_lookup(page, hold["id"])
+    if end_options:
+        expect(result).to_contain_text("StateOpen")
+        assert run_wallet(basalt_binary, localnet, "status", hold["id"])["hold"]["state"] == "open"
+        run_wallet(basalt_binary, localnet, "hold", *end_options, hold["id"])
+    expected_leg = f"Leg 0{paid_amount}.00 USD of the held 25.00 USD"
+    expect(result).to_contain_text(f"State{state}")
+    expect(result).to_contain_text(expected_leg)
+    check_layout(page, tmp_path / "ended")
+    end_link = result.get_by_role("link").first
+    expected = {
+        "state": state.split()[0].lower(),
+        "ended_by": end_link.inner_text(),
+        "paid_amounts": [str(100 * paid_amount)],
+    }
+    for query in ([hold["id"]], [f"--from={number}", f"--payment-id={hold['payment_id']}"]):
+        assert run_wallet(basalt_binary, localnet, "status", *query)["hold"] == expected
+    end_link.click()
+    expect(result).to_contain_text(f"Hold{hold['id']}{expected_leg}")
+
+
+def test_lookup_lists_a_cosigned_hold_until_it_ends(page, localnet, basalt_binary):
+    options = ["--leg=900,901,USD,1", "--leg=902,901,USD,2", "--settler=904", "--expires-in=3600"]
+    ids = [run_wallet(basalt_binary, localnet, "hold", "create", *options)["id"] for _ in range(2)]
+    links = submit_lookup(page, format_account_id(902)).locator("dl a")
+    expect(links).to_have_count(2)
+    run_wallet(basalt_binary, localnet, "hold", "void", ids[1])
+    expect(links).to_have_count(1)
+    expect(links).to_have_attribute("href", f"#{ids[0]}")
+
+
+def test_date_filter_survives_a_visit_of_a_row(page, localnet, basalt_binary):
+    run_wallet(basalt_binary, localnet, "transfer", "--from=906", "--to=907", "--amount=1")
+    result = submit_lookup(page, format_account_id(906))
+    date_input = result.get_by_label("Through (UTC)")
+    date_input.fill("2999-01-01")
+    result.locator("tbody a").first.click()
+    expect(result).to_contain_text(f"{format_account_id(907)} on shard")
+    expect(date_input).to_have_value("")
+    with page.expect_request(re.compile("until_time_ms")):
+        page.go_back()
+    expect(date_input).to_have_value("2999-01-01")
+
+
+def test_page_explains_the_scope_and_the_revocation_of_a_token(
+    start_localnet, start_gateway, basalt_binary, chromium_path, tmp_path
+):
+    def run_basalt(*arguments):
+        return subprocess.check_output([basalt_binary, *arguments], text=True).strip()
+
+    localnet, key, access_file = start_localnet(), tmp_path / "issuer.key", tmp_path / "access.json"
+    run_basalt("key", "generate", key)
+    run_basalt("token", "trust", f"--key={key}", f"--access-file={access_file}")
+    url = start_gateway(localnet, access_file)
+    options = ["--leg=2,3,USD,1", "--leg=4,3,USD,2", "--settler=6", "--expires-in=3600"]
+    hold_id = run_wallet(basalt_binary, localnet, "hold", "create", *options)["id"]
+    run_wallet(basalt_binary, localnet, "hold", "void", hold_id)
+    create_token = ["token", "create", f"--key={key}", f"--network={localnet.network_file}"]
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=chromium_path)
+        for scope, number, expected_state in [
+            ("--account=4", 4, "Voided"),
+            ("--account=6", 6, "Created, but it is unknown whether it is still open"),
+            ("--role=ledger", 8, "Voided"),
+        ]:
+            token = run_basalt(*create_token, "--subject=a", "--expires-in=3600", scope)
+            credentials = {"username": "", "password": token}
+            page = browser.new_page(http_credentials=credentials, ignore_https_errors=True)
+            deadline = time.monotonic() + 60
+            while not is_ready(page, url):
+                assert time.monotonic() < deadline, f"{url} is not ready"
+                time.sleep(0.1)
+            page.goto(url)
+            expect(page.get_by_role("status")).to_have_text("Limited view")
+            expect(page.get_by_label("Notices")).to_contain_text("the role monitor")
+            expect(submit_lookup(page, hold_id)).to_contain_text(f"State{expected_state}")
+            expect(submit_lookup(page, format_account_id(number))).to_contain_text("Balances")
+            expect(page.get_by_text("This result may be out of date")).to_be_hidden()
+            run_basalt("token", "revoke", token, f"--access-file={access_file}")
+            expect(page.get_by_role("status")).to_have_text("Token needed")
+            expect(page.get_by_label("Problems")).to_contain_text("enter a new token")
+            page.close()
+
+
+def is_ready(page, url):
+    with suppress(PlaywrightError):
+        return page.request.get(f"{url}/readyz").ok
+    return False
 
 
 def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):

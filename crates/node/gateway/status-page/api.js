@@ -13,6 +13,8 @@ const PROBLEM_MESSAGES = {
   history_unavailable: "The nodes that retain this part of the history do not answer. Try again later.",
   shard_unavailable: "No node that stores this account's shard answers. Try again later.",
   node_behind: "This node has not caught up with the chain. Try another node.",
+  unauthenticated: "The access token has expired or was revoked. Reload the page, and enter a new token as the password.",
+  forbidden: "The access token does not cover this account or transaction.",
   overloaded: "This node is overloaded. Try again, or use another node.",
 };
 

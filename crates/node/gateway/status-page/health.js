@@ -8,6 +8,8 @@ const MIN_HALT_MS = 5000;
 const MIN_UNCHANGED_MS = 3000;
 // This many consecutive heads of a constant age show a running chain, however old their timestamps are.
 const MIN_STEADY_HEAD_COUNT = 5;
+// Validators make up for a smaller lag of the chain time without a pause.
+const MAX_TIME_STEP_MS = 60_000;
 const OMISSION_BLOCK_COUNT = 20;
 const MAX_OMITTED_SHARE = 0.05;
 // A validator is missing once this many blocks in a row lack its acknowledgement.
@@ -71,7 +73,7 @@ function describeOldHead({ node, blocks, headAgeMs, isCatchingUp }) {
     ? `This node's latest block, at height ${formatNumber(blocks.at(-1).height)}, is ${formatDuration(headAgeMs)} old.`
     : "This node has no block yet.";
   if (isCatchingUp) return `${age} The node is catching up with the chain.`;
-  const check = node.has_probed_validators ? "" : " Still checking which validators answer.";
+  const check = node.has_probed_validators || node.isRestricted ? "" : " Still checking which validators answer.";
   return `${age} The chain has halted, this node is behind, or the chain time is behind this node's clock.${check}`;
 }
 
@@ -139,18 +141,32 @@ function describeMissingValidators({ validators }, missingValidators, onlineShar
   return [`${subject} ${missingValidators.length > 1 ? "are" : "is"} missing.${stake}`];
 }
 
+// Without the node's status, only the age of its head is known.
+function assessRestrictedHealth(view, haltMs) {
+  const notices = ["The health of the network needs an access token with the role monitor."];
+  if (view.blocks.length && view.headAgeMs <= haltMs) return { label: "Limited view", className: "muted", problems: [], notices, isStale: false };
+  return { label: "No recent block", className: "error", problems: [describeOldHead(view)], notices, isStale: true };
+}
+
 // Returns a label, its color class, the problems and notices as sentences, and whether the figures are stale.
 export function assessHealth(view) {
   const { genesis, validators, node, blocks, shards, headAgeMs, error } = view;
+  if (error?.code === "unauthenticated") {
+    return { label: "Token needed", className: "secondary", problems: [error.message], notices: [], isStale: true };
+  }
   if (error) {
     const problems = [`${error.message} The state of the network is unknown; open another node's page.`];
     return { label: "No answer", className: "error", problems, notices: [], isStale: true };
   }
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
+  if (node.isRestricted) return assessRestrictedHealth(view, haltMs);
   const isRemoved = ["retired", "released"].includes(node.phase);
   // Only a validator that holds the chain time reports that by its phase.
   const isFollowing = ["observing", "voting"].includes(node.phase) && view.unchangedMs < haltMs / 2;
   const isTimeBehind = isFollowing && view.steadyHeadCount >= MIN_STEADY_HEAD_COUNT && headAgeMs > haltMs;
+  // A transaction in a block shows that payments continue, so that it is this node's clock that is wrong.
+  const hasTransactions = blocks.slice(-MIN_STEADY_HEAD_COUNT).some((block) => sumValues(block.transaction_counts));
+  const isPaused = node.phase === "resuming" || (isTimeBehind && headAgeMs > MAX_TIME_STEP_MS && !hasTransactions);
   const isHeadOld = !isRemoved && (node.phase === "stalled" || (headAgeMs > haltMs && !isTimeBehind) || !blocks.length);
   const isBehind = ["syncing_blocks", "halted", "disk_stalled"].includes(node.phase);
   const isStale = isHeadOld || isRemoved || isBehind;
@@ -182,7 +198,7 @@ export function assessHealth(view) {
     [isRemoved, "Node removed", "secondary"],
     [isHeadOld && !view.isCatchingUp && !isBehind, "No recent block", "error"],
     [isStale, "Node behind", "error"],
-    [node.phase === "resuming", "Payments paused", "error"],
+    [isPaused, "Payments paused", "error"],
     [stalledShards.length, "Shard stalled", "error"],
     [problems.length, "Degraded", "secondary"],
     [true, "Live", "primary"],

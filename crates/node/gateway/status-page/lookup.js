@@ -3,6 +3,7 @@
 import { chain, fetchJson } from "./api.js";
 import { formatPaymentId } from "./check_digits.js";
 import { createElement, createUserText, formatAmount, formatTime, getElement } from "./format.js";
+import { findHoldOutcome, getSender, listCosignedHolds } from "./holds.js";
 
 const STATEMENT_PAGE_SIZE = 10;
 const DAY_MS = 86_400_000;
@@ -52,12 +53,6 @@ function createFieldList(fields) {
   return createElement("dl", items.flat());
 }
 
-// Digits 16 to 31 of a transaction id are its sender's number.
-function getSender(transactionId) {
-  const number = BigInt(`0x${transactionId.slice(16, 32)}`);
-  return `BP${String(98n - ((number * 100n) % 97n)).padStart(2, "0")}-${number}`;
-}
-
 const describePaymentId = ({ id, payment_id }) => payment_id && formatPaymentId(getSender(id), payment_id);
 
 function describeLeg({ from, to, amount, currency }, index, settledAmount) {
@@ -75,13 +70,29 @@ function describeAccountStatus({ is_frozen, is_closed }) {
   return flags.length ? createElement("span", [flags.join(". ")], { className: "error" }) : undefined;
 }
 
+// Returns what each leg pays if `operation` ends a hold.
+const listPaidAmounts = ({ type, hold, amounts }) => (type === "release" ? hold.legs.map(() => "0") : amounts);
+
+function describeHoldState({ isOpen, end, cause, hasEnded }) {
+  if (isOpen) return "Open: the amounts are held, and nothing is paid so far";
+  if (!end) return `${hasEnded ? "Ended, but it is unknown what it paid" : "Created, but it is unknown whether it is still open"}. ${cause}`;
+  const { type, hold, amounts } = end.operation;
+  if (type === "release") return "Expired: nothing was paid, and the amounts were released";
+  if (amounts.every((amount) => amount === "0")) return "Voided: nothing was paid, and the amounts were released";
+  return hold.legs.every((leg, index) => leg.amount === amounts[index]) ? "Settled in full" : "Settled in part: the rest was released";
+}
+
 // Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
-function describeTransaction(response) {
+async function describeTransaction(response) {
   const operation = response.operation ?? {};
+  const outcome = operation.type === "hold" && response.state === "applied" ? await findHoldOutcome(response) : null;
+  const paidAmounts = listPaidAmounts(outcome?.end?.operation ?? operation);
   // A settlement and a release repeat the terms of their hold.
   const terms = operation.hold ?? operation;
   const summary = createFieldList({
-    State: STATE_DESCRIPTIONS[response.state],
+    State: outcome ? describeHoldState(outcome) : STATE_DESCRIPTIONS[response.state],
+    "Ended by": createLink(outcome?.end?.id),
+    "Ended at": formatTime(outcome?.end?.timestamp_ms),
     "Decline reason": response.decline_reason?.replaceAll("_", " "),
     "Declined leg": response.declined_leg,
     Type: OPERATION_NAMES[operation.type] ?? CHANGE_NAMES[operation.change],
@@ -93,7 +104,7 @@ function describeTransaction(response) {
     "New keys": describeKeys(operation.keys),
     "Opened account": createLink(response.opened_account),
     Amount: operation.amount && formatAmount(operation.amount, operation.currency),
-    ...Object.fromEntries((terms.legs ?? []).map((leg, index) => describeLeg(leg, index, operation.amounts?.[index]))),
+    ...Object.fromEntries((terms.legs ?? []).map((leg, index) => describeLeg(leg, index, paidAmounts?.[index]))),
     Settler: createLink(terms.settler),
     Expires: formatTime(terms.expires_at_ms),
     "Valid until": formatTime(operation.valid_until_ms),
@@ -104,7 +115,7 @@ function describeTransaction(response) {
     "Credited at height": response.credit_height,
     "As of height": response.height,
   });
-  return { summary, isFinal: !["pending", "debited", "unknown"].includes(response.state) };
+  return { summary, isFinal: outcome ? Boolean(outcome.end) : !["pending", "debited", "unknown"].includes(response.state) };
 }
 
 async function describeTransactionId(id) {
@@ -180,13 +191,16 @@ function createTransferList(id, height, untilTimeMs) {
 }
 
 function createStatement(id, height) {
-  let list = createTransferList(id, height);
-  const showPeriod = ({ target: { valueAsNumber } }) => {
-    const next = createTransferList(id, height, Number.isNaN(valueAsNumber) ? undefined : Math.max(0, valueAsNumber + DAY_MS));
+  // The history entry keeps the date, for a return from another look-up.
+  const dateInput = createElement("input", [], { type: "date", value: history.state?.throughDate ?? "" });
+  const createList = () => createTransferList(id, height, dateInput.value ? Math.max(0, dateInput.valueAsNumber + DAY_MS) : undefined);
+  let list = createList();
+  dateInput.onchange = () => {
+    history.replaceState({ throughDate: dateInput.value }, "");
+    const next = createList();
     list.replaceWith(next);
     list = next;
   };
-  const dateInput = createElement("input", [], { type: "date", onchange: showPeriod });
   return createElement("div", [createElement("label", ["Through (UTC) ", dateInput]), list]);
 }
 
@@ -196,11 +210,17 @@ async function describeAccount(id) {
   const balances = Object.entries(account.balances).map(([code, amount]) => formatAmount(amount, code));
   const held = Object.entries(account.held ?? {}).filter(([, amount]) => amount !== "0");
   const describeHold = (hold) => createElement("div", [createLink(hold.id, `Until ${formatTime(hold.expires_at_ms)}`), ` with settler ${hold.settler}`]);
+  // The balances remain useful without the history.
+  const cosignedHolds = await listCosignedHolds(account).then(
+    (holds) => holds.map(describeHold),
+    (error) => [createMessage(`The list is incomplete. ${error.message}`, "error")],
+  );
   const summary = createFieldList({
     Account: `${account.id} on shard ${account.shard}`,
     Balances: createElement("div", balances.map((balance) => createElement("div", [balance]))),
     "Held in addition": held.length ? createElement("div", held.map(([code, amount]) => createElement("div", [formatAmount(amount, code)]))) : undefined,
     "Open holds": account.holds && createElement("div", account.holds.map(describeHold)),
+    "Co-signed holds": cosignedHolds.length ? createElement("div", cosignedHolds) : undefined,
     Status: describeAccountStatus(account),
     "Recovery requested": recovery && `To ${recovery.public_key}, due at height ${recovery.due_height} and ${formatTime(recovery.due_time_ms)}`,
     "Public key": keys ? undefined : account.public_key,
@@ -278,7 +298,7 @@ async function showLookup(id) {
   result.replaceChildren(summary);
   scrollToResult();
   // The statement reloads only on request, because its reader may have opened older pages.
-  const button = createElement("button", ["Show newer transfers"], { onclick: () => showLookup(id) });
+  const button = createElement("button", ["Show newer transfers"], { onclick: () => (history.replaceState(null, ""), showLookup(id)) });
   let [hasAnswer, hasNewerTransfers] = [false, null];
   const markOverdue = () => isCurrent() && markLookup({ canChange: hasAnswer, isOverdue: true });
   for (let isFirst = true; isCurrent(); isFirst = false) {

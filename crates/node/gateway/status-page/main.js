@@ -146,6 +146,28 @@ function fetchValidators(node) {
   });
 }
 
+// A token without the role `monitor` reaches the chain, but not the node's status.
+function fetchNodeStatus(head) {
+  return fetchJson("status", {}, POLL_TIMEOUT_MS).catch(async (error) => {
+    if (error.code !== "forbidden") throw error;
+    const { chain_id, height } = head ?? (await fetchJson("head", { min_height: 1 }, POLL_TIMEOUT_MS));
+    return { chain_id, head_height: height, isRestricted: true };
+  });
+}
+
+async function describeNode(node) {
+  const { name, shards } = (chain.genesis ??= await fetchJson("genesis"));
+  if (node.isRestricted) return `${name} · ${shards.length} shards`;
+  if (node.epoch !== state.epoch) {
+    const listing = node.epoch > 0 ? await fetchValidators(node) : chain.genesis;
+    Object.assign(state, { epoch: node.epoch, validators: listing.validators });
+  }
+  const validatorCount = state.validators.filter((validator) => !validator.is_retired).length;
+  const validatorSet = `${validatorCount} validators${node.epoch > 0 ? ` in epoch ${node.epoch}` : ""}`;
+  const server = node.role === "observer" ? "an observer" : `validator ${node.validator} in region ${node.region}`;
+  return `${name} · ${validatorSet} · ${shards.length} shards · served by ${server}`;
+}
+
 async function pollNode() {
   const startedAt = performance.now();
   const nextHeight = (state.blocks.at(-1)?.height ?? 0) + 1;
@@ -158,18 +180,9 @@ async function pollNode() {
       return null;
     },
   );
-  const node = await fetchJson("status", {}, POLL_TIMEOUT_MS);
+  const node = await fetchNodeStatus(head);
   if (await isOtherChain(node)) return new Promise(() => location.reload());
-  const { name, shards } = (chain.genesis ??= await fetchJson("genesis"));
-  if (node.epoch !== state.epoch) {
-    const listing = node.epoch > 0 ? await fetchValidators(node) : chain.genesis;
-    Object.assign(state, { epoch: node.epoch, validators: listing.validators });
-  }
-  const validatorCount = state.validators.filter((validator) => !validator.is_retired).length;
-  const validatorSet = `${validatorCount} validators${node.epoch > 0 ? ` in epoch ${node.epoch}` : ""}`;
-  const server = node.role === "observer" ? "an observer" : `validator ${node.validator} in region ${node.region}`;
-  const description = `${name} · ${validatorSet} · ${shards.length} shards · served by ${server}`;
-  showText(getElement("node-description"), description);
+  showText(getElement("node-description"), await describeNode(node));
   Object.assign(state, head && (await fetchBlocks(node, head)));
   updateHeadAge(Boolean(head));
   Object.assign(state, { node, error: null });

@@ -26,6 +26,8 @@ const HEAD_CONFIRMATION_COUNT: usize = 3;
 /// A head is overdue once it is this many block intervals and `CLOCK_TOLERANCE` old.
 const MAX_HEAD_AGE_BLOCKS: u32 = 2;
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+/// Validators make up for a smaller lag of the chain's time without a pause.
+const MAX_TIME_STEP: Duration = Duration::from_secs(60);
 /// The first blocks after a halt can have been proposed before it, and so have its time.
 const TIME_CONFIRMATION_BLOCKS: u64 = 3;
 /// Server-side wait for a height, in block intervals.
@@ -140,6 +142,18 @@ impl Client {
         };
         let claims = self.pool.poll_nodes(MAX_COMPARED_NODES, options, &request).await;
         claims.is_ok_and(|claims| claims.contains(&true))
+    }
+
+    /// Returns whether the nodes claim that payments wait for the chain's time: a validator holds it, or
+    /// each node's clock is over a minute past the verified head. Read the head first.
+    pub async fn is_chain_time_behind(&self) -> bool {
+        let head_time = UNIX_EPOCH + Duration::from_millis(self.get_verified_timestamp_ms());
+        let options = build_call_options(None, self.options.request_timeout, HEDGE_DELAY);
+        let request = async |node: NodeClient| node.get_clock_time().await;
+        let times = self.pool.poll_nodes(MAX_COMPARED_NODES, options, &request).await;
+        let min_time = times.into_iter().flatten().min();
+        min_time.is_some_and(|time| time > head_time + MAX_TIME_STEP)
+            || self.is_chain_resuming().await
     }
 
     fn measure_clock_lead_ms(&self) -> i64 {

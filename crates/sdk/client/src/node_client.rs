@@ -290,6 +290,14 @@ impl NodeClient {
         fetch_json(self.build_get(routes::SHARDS).query(&query)).await
     }
 
+    /// Reads the node's wall clock from the header `Date`.
+    pub(crate) async fn get_clock_time(&self) -> Result<std::time::SystemTime, NodeError> {
+        let response = send_request(self.build_get(routes::HEALTH)).await?;
+        let date = response.headers().get("date").and_then(|value| value.to_str().ok());
+        httpdate::parse_http_date(date.unwrap_or_default())
+            .map_err(NodeError::from_invalid_response)
+    }
+
     /// Reads a finalized chunk.
     pub async fn get_chunk(&self, shard: ShardId, height: Height) -> Result<Chunk, NodeError> {
         fetch_binary(self.build_get(&routes::format_chunk_path(shard, height))).await

@@ -5,6 +5,7 @@ mod account_change;
 mod events;
 mod group;
 mod hold;
+mod hold_outcome;
 mod key;
 mod order;
 mod output;

@@ -13,14 +13,16 @@ use serde_json::json;
 use crate::{
     account_change::describe_change,
     hold::{describe_payments, describe_terms},
+    hold_outcome::HoldOutcome,
     output::{
         Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
         format_variant,
     },
     pay::DEFAULT_DEADLINE_MS,
-    wallet::{NetworkArguments, Wallet, build_receipt_output},
+    wallet::{NetworkArguments, Wallet, build_receipt_json},
 };
 
+const PAUSE_NOTICE: &str = "Payments paused: the chain time is behind the nodes' clocks\n";
 const NOT_RETAINED: &str = "no node retains that history; name an archive with --node";
 /// A mistyped id has never executed either, so it must not be reported as expired.
 const UNCHECKED_ID: &str =
@@ -92,10 +94,29 @@ pub async fn find_transaction(
 }
 
 async fn show_transaction(wallet: &Wallet, text: TransactionIdText) -> anyhow::Result<Output> {
-    let (spec, response) = (wallet.spec(), find_transaction(wallet, text).await?);
+    let response = find_transaction(wallet, text).await?;
     let operation = response.proof.as_ref().map(|proof| &proof.transaction.0.operation);
-    let text = describe_transaction(spec, response.id, &response.status, operation);
-    Ok(Output::new(text, &TransactionResponse { proof: None, ..response }))
+    let value = json!(TransactionResponse { proof: None, ..response.clone() });
+    Ok(build_output(wallet, response.id, &response.status, operation, value).await)
+}
+
+/// Describes a transaction whose JSON is `value`, with the outcome of any hold that it created.
+async fn build_output(
+    wallet: &Wallet,
+    id: TransactionId,
+    status: &TransactionStatus,
+    operation: Option<&Operation>,
+    mut value: serde_json::Value,
+) -> Output {
+    let mut text = describe_transaction(wallet.spec(), id, status, operation);
+    if let (Some(Operation::Hold(terms)), TransactionState::Applied, Some(height)) =
+        (operation, status.state, status.debit_height)
+    {
+        let outcome = HoldOutcome::find(wallet, id, terms, height).await;
+        text += &outcome.format_text(wallet.spec());
+        value["hold"] = outcome.to_json();
+    }
+    Output::new(text, &value)
 }
 
 async fn show_payment(
@@ -114,8 +135,8 @@ async fn show_payment(
     let description = match &status {
         PaymentStatus::Executed(receipt) => {
             let operation = Some(&receipt.operation);
-            let text = describe_transaction(wallet.spec(), receipt.id, &receipt.status, operation);
-            return Ok(build_receipt_output(wallet.spec(), text, receipt));
+            let value = build_receipt_json(wallet.spec(), receipt);
+            return Ok(build_output(wallet, receipt.id, &receipt.status, operation, value).await);
         }
         PaymentStatus::Unknown => bail!(NOT_RETAINED),
         _ if !is_checked => bail!(UNCHECKED_PAYMENT_ID),
@@ -214,13 +235,19 @@ pub fn describe_transaction(
 
 async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
     let (spec, response) = (wallet.spec(), wallet.client.list_shards().await?);
+    let is_paused = wallet.client.is_chain_time_behind().await;
     let rows = response.shards.iter().map(|shard| {
         [
             shard.shard.to_string(),
             shard.account_count.to_string(),
             shard.last_chunk_height.to_string(),
             shard.inbox_credit_count.to_string(),
-            if shard.is_stalled { "stalled" } else { "active" }.to_owned(),
+            match (shard.is_stalled, is_paused) {
+                (true, _) => "stalled",
+                (false, true) => "paused",
+                (false, false) => "active",
+            }
+            .to_owned(),
             shard
                 .certified_snapshot_height
                 .map_or("unprotected".into(), |height| height.to_string()),
@@ -232,8 +259,9 @@ async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
     );
     let validators = spec.get_latest_validators();
     let validator_count = validators.iter_validators().count();
+    let pause = if is_paused { PAUSE_NOTICE } else { "" };
     let text = format!(
-        "Network {} with {validator_count} validators, finalized height {}\nChain id {}\n{table}",
+        "Network {} with {validator_count} validators, finalized height {}\nChain id {}\n{pause}{table}",
         escape_controls(&spec.genesis().name),
         response.height,
         spec.chain_id(),
@@ -244,6 +272,7 @@ async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
         "validator_count": validator_count,
         "epoch": validators.epoch(),
         "height": response.height,
+        "is_paused": is_paused,
         "shards": response.shards,
     });
     Ok(Output::new(text, &value))

@@ -281,8 +281,12 @@ impl Wallet {
 
 /// Returns `text`, and as JSON `receipt` with its proved terms.
 pub fn build_receipt_output(spec: &ChainSpec, text: String, receipt: &Receipt) -> Output {
+    Output::new(text, &build_receipt_json(spec, receipt))
+}
+
+pub fn build_receipt_json(spec: &ChainSpec, receipt: &Receipt) -> serde_json::Value {
     let mut value = json!(receipt);
     value["from"] = json!(receipt.id.from);
     value["operation"] = json!(OperationJson::from_operation(spec, &receipt.operation));
-    Output::new(text, &value)
+    value
 }

@@ -25,7 +25,7 @@ macro_rules! embed_file {
 }
 
 /// Path, media type and content of each file of the status page.
-const STATUS_PAGE_FILES: [(&str, &str, &str); 9] = [
+const STATUS_PAGE_FILES: [(&str, &str, &str); 10] = [
     (routes::STATUS_PAGE, "text/html; charset=utf-8", include_str!("../../status-page/index.html")),
     embed_file!("style.css", "text/css"),
     embed_file!("api.js", "text/javascript"),
@@ -33,6 +33,7 @@ const STATUS_PAGE_FILES: [(&str, &str, &str); 9] = [
     embed_file!("check_digits.js", "text/javascript"),
     embed_file!("format.js", "text/javascript"),
     embed_file!("health.js", "text/javascript"),
+    embed_file!("holds.js", "text/javascript"),
     embed_file!("lookup.js", "text/javascript"),
     embed_file!("main.js", "text/javascript"),
 ];
