@@ -431,3 +431,29 @@ def test_dashboard_queries_parse(promtool_path, tmp_path):
     rule_file.write_text(yaml.safe_dump({"groups": [{"name": "dashboard", "rules": rules}]}))
     output = subprocess.check_output([promtool_path, "check", "rules", rule_file], text=True)
     assert f"{len(QUERIES)} rules found" in output
+
+
+def test_setup_restricts_the_umask_before_it_copies_the_keys():
+    text = (MANIFEST_DIRECTORY / "validator-setup.yaml").read_text()
+    assert re.search(r"^# {4,}umask 077\b.*kubectl cp \S+/keys ", text, re.MULTILINE | re.DOTALL)
+
+
+@pytest.mark.parametrize(("is_synchronized", "expected_seconds"), [("yes", 0), ("no", 180)])
+def test_unit_waits_for_the_clock_once_and_with_a_limit(
+    tmp_path, is_synchronized, expected_seconds
+):
+    unit = (REPOSITORY_ROOT / "deploy/basalt.service").read_text()
+    assert not re.search(r"^(Wants|After)=.*time", unit, re.MULTILINE)
+    [command] = re.findall(r"^ExecStartPre=-(.*)", unit, re.MULTILINE)
+    log_file = tmp_path / "sleep.log"
+    log_file.touch()
+    for name, script in [
+        ("timedatectl", f"echo NTPSynchronized={is_synchronized}"),
+        ("sleep", f"echo $1 >> {log_file}"),
+    ]:
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "RUNTIME_DIRECTORY": str(tmp_path)}
+    for _ in ("start", "restart"):
+        subprocess.run(shlex.split(command.replace("$$", "$")), env=environment, check=True)
+        assert sum(map(int, log_file.read_text().split())) == expected_seconds

@@ -5,6 +5,7 @@
 #    new chain starts. HOST is a DNS name for the load balancer of validator.yaml. Back up keys/,
 #    and send descriptor.json to whoever assembles the genesis.
 #
+#      umask 077    # kubectl cp does not keep the modes of the keys
 #      kubectl apply -f validator-setup.yaml
 #      kubectl wait --for=condition=Ready --timeout=5m pod/basalt-setup
 #      kubectl exec basalt-setup -- basalt validator init --home /var/lib/basalt/home --peer-address HOST:7101

@@ -52,6 +52,24 @@ export function checkSignal(signal: AbortSignal | undefined): void {
   if (signal?.aborted) throw new AbortError("the call was aborted", { cause: signal.reason });
 }
 
+/** The calls on one signal share a listener, because Node.js reports over ten as a leak. */
+const callbacksBySignal = new WeakMap<AbortSignal, Set<() => void>>();
+
+function notifyCallbacks(this: AbortSignal): void {
+  for (const callback of callbacksBySignal.get(this) ?? []) callback();
+}
+
+/** Calls `callback` when `signal` aborts, until the returned function is called. */
+function subscribeToAbort(signal: AbortSignal, callback: () => void): () => void {
+  const callbacks = callbacksBySignal.get(signal) ?? new Set();
+  callbacksBySignal.set(signal, callbacks.add(callback));
+  if (callbacks.size === 1) signal.addEventListener("abort", notifyCallbacks);
+  return () => {
+    callbacks.delete(callback);
+    if (callbacks.size === 0) signal.removeEventListener("abort", notifyCallbacks);
+  };
+}
+
 /** Runs a call, signs its messages with `signers`, and returns the JSON of its result. */
 export async function runCall(
   createCall: () => Call,
@@ -62,7 +80,7 @@ export async function runCall(
   const call = callAddon(createCall);
   let resume = () => {};
   const onProgress = () => resume();
-  signal?.addEventListener("abort", onProgress);
+  const unsubscribe = signal && subscribeToAbort(signal, onProgress);
   try {
     callAddon(() => call.start(onProgress));
     // The loop does not wait for a signer, so that one that hangs delays no abort or deadline.
@@ -91,7 +109,7 @@ export async function runCall(
       });
     }
   } finally {
-    signal?.removeEventListener("abort", onProgress);
+    unsubscribe?.();
     call.cancel();
   }
 }

@@ -218,3 +218,20 @@ describe("failures", { concurrency: true }, () => {
     );
   });
 });
+
+describe("a shared signal", () => {
+  it("has one listener for any number of calls, and aborts them all", async () => {
+    const controller = new AbortController();
+    const createCall = () => ({
+      start() {},
+      cancel() {},
+      takeResult: () => null,
+      takeMessages: () => null,
+    });
+    const calls = Array.from({ length: 20 }, () => runCall(createCall, controller.signal));
+    assert.equal(getEventListeners(controller.signal, "abort").length, 1);
+    controller.abort();
+    await Promise.all(calls.map((call) => assert.rejects(call, { name: "AbortError" })));
+    assert.equal(getEventListeners(controller.signal, "abort").length, 0);
+  });
+});

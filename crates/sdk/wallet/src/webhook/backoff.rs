@@ -6,6 +6,8 @@ use crate::output::print_progress;
 
 const MIN_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY: Duration = Duration::from_secs(60);
+/// Bounds the effect of a wrong `Retry-After`, for which all later blocks wait.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Backoff {
@@ -22,7 +24,7 @@ impl Backoff {
 
     fn compute_next_delay(&mut self, retry_after: Duration) -> Duration {
         self.delay = (self.delay * 2).clamp(MIN_DELAY, MAX_DELAY);
-        self.delay.mul_f64(rand::random_range(0.5..=1.0)).max(retry_after).min(MAX_DELAY)
+        self.delay.mul_f64(rand::random_range(0.5..=1.0)).max(retry_after.min(MAX_RETRY_AFTER))
     }
 }
 
@@ -37,8 +39,11 @@ mod tests {
             let limit = (MIN_DELAY * (1 << exponent)).min(MAX_DELAY);
             assert!((limit / 2..=limit).contains(&backoff.compute_next_delay(Duration::ZERO)));
         }
-        for (retry_after, expected) in [(MAX_DELAY / 2, MAX_DELAY / 2), (Duration::MAX, MAX_DELAY)]
-        {
+        for (retry_after, expected) in [
+            (MAX_DELAY / 2, MAX_DELAY / 2),
+            (MAX_DELAY * 2, MAX_DELAY * 2),
+            (Duration::MAX, MAX_RETRY_AFTER),
+        ] {
             assert_eq!(Backoff::default().compute_next_delay(retry_after), expected);
         }
     }

@@ -1,6 +1,6 @@
 //! HTTP delivery of one message, until the receiver acknowledges it.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -59,7 +59,7 @@ impl Receiver {
                 }
                 Ok(response) => (
                     anyhow!("the status is {}, expected 2xx", response.status()),
-                    parse_retry_after(&response).unwrap_or_default(),
+                    parse_retry_after(response.headers(), SystemTime::now()).unwrap_or_default(),
                 ),
                 Err(error) => (error.without_url().into(), Duration::ZERO),
             };
@@ -94,9 +94,16 @@ fn parse_url(text: &str, allows_http: bool) -> anyhow::Result<Url> {
     Ok(url)
 }
 
-fn parse_retry_after(response: &Response) -> Option<Duration> {
-    let text = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?;
-    text.parse().ok().map(Duration::from_secs)
+/// A date is relative to the response's `Date`, because the receiver's clock may differ from `now`.
+fn parse_retry_after(headers: &header::HeaderMap, now: SystemTime) -> Option<Duration> {
+    let get_text = |name| headers.get(name)?.to_str().ok();
+    let parse_date = |name| httpdate::parse_http_date(get_text(name)?).ok();
+    match get_text(header::RETRY_AFTER)?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => parse_date(header::RETRY_AFTER)?
+            .duration_since(parse_date(header::DATE).unwrap_or(now))
+            .ok(),
+    }
 }
 
 async fn discard_body(mut response: Response) {
@@ -111,6 +118,25 @@ async fn discard_body(mut response: Response) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_retry_after_as_seconds_or_a_date() {
+        const DATE: &str = "Thu, 01 Jan 1970 00:05:00 GMT";
+        for (retry_after, date, expected_seconds) in [
+            ("120", "", Some(120)),
+            (DATE, "", Some(300)),
+            (DATE, "Thu, 01 Jan 1970 00:04:00 GMT", Some(60)),
+            (DATE, "Thu, 01 Jan 1970 00:06:00 GMT", None),
+            ("soon", "", None),
+        ] {
+            let fields = [(header::RETRY_AFTER, retry_after), (header::DATE, date)];
+            let headers = header::HeaderMap::from_iter(
+                fields.map(|(name, text)| (name, text.parse().unwrap())),
+            );
+            let expected = expected_seconds.map(Duration::from_secs);
+            assert_eq!(parse_retry_after(&headers, UNIX_EPOCH), expected, "{retry_after} {date}");
+        }
+    }
 
     #[test]
     fn requires_https_beyond_loopback() {
