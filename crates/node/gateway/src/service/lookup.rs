@@ -31,13 +31,27 @@ pub(super) struct ShardLookups {
     unretained_ids: HashSet<TransactionId>,
     /// Why any other transaction is unknown.
     problem: Problem,
+    /// The height of the search, if an unexpired transaction may be waiting for its execution.
+    pending_height: Option<Height>,
 }
 
 impl ShardLookups {
-    /// Returns the execution of `id`, or `None` if it is absent.
+    /// Returns the execution of `id`, or `None` if it is absent. Missing history is a final error only
+    /// once no later block can execute `id`.
     pub fn get_execution(&self, id: &TransactionId) -> Result<Option<Execution>, Problem> {
         self.executions.get(id).copied().ok_or_else(|| {
-            if !self.unretained_ids.contains(id) {
+            let is_unretained = self.unretained_ids.contains(id);
+            if (is_unretained || self.problem.code == ErrorCode::NotRetained)
+                && self.pending_height.is_some_and(|height| height < id.expiry_height)
+            {
+                let detail = format!(
+                    "earlier heights are not retained, but the transaction can still execute through \
+                     expiry_height {}",
+                    id.expiry_height
+                );
+                return Problem::new(ErrorCode::HistoryUnavailable, detail);
+            }
+            if !is_unretained {
                 return self.problem.clone();
             }
             let detail = format!(
@@ -109,6 +123,7 @@ impl Gateway {
             proved_chunks: Vec::new(),
             unretained_ids: HashSet::new(),
             problem,
+            pending_height: (confirmation == Confirmation::ExpiredOnly).then(|| view.height()),
         };
         let mut scan_problem = None;
         while !query.ids.is_empty()

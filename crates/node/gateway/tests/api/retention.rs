@@ -255,3 +255,34 @@ async fn fills_pages_whose_credit_details_only_an_archive_retains() {
         cluster.finalize_blocks(1);
     }
 }
+
+#[tokio::test]
+async fn gap_in_the_validity_window_is_final_only_after_the_expiry() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=4);
+    let transfers =
+        [0, 1].map(|nonce| cluster.ledger.sign_transfer(AccountId(8), ACCOUNT, 1, nonce));
+    let ids = transfers.each_ref().map(|transfer| cluster.compute_id(transfer));
+    // No replica has the chunk of height 5.
+    [0, 2, 4].into_iter().for_each(|node| cluster.nodes[node].is_paused = true);
+    finalize_debits(&mut cluster, 5..=5);
+    [0, 2, 4].into_iter().for_each(|node| cluster.skip_to_head(node));
+    finalize_debits(&mut cluster, 6..=6);
+    let [paid_path, unpaid_path] = ids.each_ref().map(routes::format_transaction_path);
+    let get_problem = async |cluster: &Cluster, node| {
+        let result = cluster.get_json::<basalt_api::TransactionResponse>(node, &unpaid_path).await;
+        result.map_err(|problem| (problem.code, problem.retryable)).unwrap_err()
+    };
+    for node in [0, OBSERVER] {
+        assert_eq!(get_problem(&cluster, node).await, (ErrorCode::HistoryUnavailable, true));
+    }
+    let request = cluster.client.get(cluster.format_url(0, &format!("{paid_path}?wait=credit")));
+    let mut wait = tokio::spawn(crate::send_request::<basalt_api::TransactionResponse>(request));
+    assert!(tokio::time::timeout(std::time::Duration::from_millis(200), &mut wait).await.is_err());
+    cluster.finalize_block(&transfers[..1], &[]);
+    assert_eq!(wait.await.unwrap().unwrap().status.state, basalt_api::TransactionState::Credited);
+
+    let block_count = ids[1].expiry_height.count_blocks_since(cluster.ledger.ledger().height());
+    cluster.finalize_blocks(block_count as usize);
+    assert_eq!(get_problem(&cluster, 0).await, (ErrorCode::NotRetained, false));
+}
