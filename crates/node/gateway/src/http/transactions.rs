@@ -62,21 +62,21 @@ pub(super) async fn submit_transaction(
         Body::Json(request) => request.transaction.from,
         Body::Binary((_, signed)) => signed.transaction.from,
     }])?;
-    let (chain_id, signed) = match body {
-        Body::Json(SubmitRequest { chain_id, transaction }) => (
-            chain_id,
-            gateway.convert_transactions(&[transaction], query.min_height).await?.remove(0),
-        ),
-        Body::Binary(request) => {
-            gateway.check_key_proofs(&request.1.transaction, &[]).map(|()| request)?
+    let (chain_id, (transactions, key_problems)) = match body {
+        Body::Json(SubmitRequest { chain_id, transaction }) => {
+            (chain_id, gateway.convert_transactions(&[transaction], query.min_height).await?)
+        }
+        Body::Binary((chain_id, signed)) => {
+            let key_problems = gateway.list_key_problems(std::slice::from_ref(&signed));
+            (chain_id, (vec![signed], key_problems))
         }
     };
-    let transaction = signed.transaction.clone();
-    let batch = BinaryBatch { chain_id, transactions: vec![signed] };
+    let transaction = transactions[0].transaction.clone();
+    let batch = BinaryBatch { chain_id, transactions };
     let accepted_height = gateway.chain.get_head_height();
     // Boxing frees the state of the submission before the wait.
     let BatchResponse { height, mut results } =
-        Box::pin(gateway.submit_batch(batch, query.min_height, &caller)).await?;
+        Box::pin(gateway.submit_batch(batch, key_problems, query.min_height, &caller)).await?;
     let BatchItem { id, status, error } = results.remove(0);
     let needs_read =
         error.as_ref().map_or(wait.is_some() || status.state.is_executed(), |problem| {
@@ -149,21 +149,21 @@ pub(super) async fn submit_batch(
     format: Format,
     body: Body<BatchRequest, BinaryBatch>,
 ) -> ApiResult<Response> {
-    let batch = match body {
+    let (batch, key_problems) = match body {
         Body::Json(BatchRequest { chain_id, transactions }) => {
             caller.check_senders(transactions.iter().map(|transaction| transaction.from))?;
-            let transactions =
+            let (transactions, key_problems) =
                 gateway.convert_transactions(&transactions, query.min_height).await?;
-            BinaryBatch { chain_id, transactions }
+            (BinaryBatch { chain_id, transactions }, key_problems)
         }
         Body::Binary(batch) => {
-            let mut transactions = batch.transactions.iter().map(|signed| &signed.transaction);
-            caller.check_senders(transactions.clone().map(|transaction| transaction.from))?;
-            transactions.try_for_each(|transaction| gateway.check_key_proofs(transaction, &[]))?;
-            batch
+            caller
+                .check_senders(batch.transactions.iter().map(|signed| signed.transaction.from))?;
+            let key_problems = gateway.list_key_problems(&batch.transactions);
+            (batch, key_problems)
         }
     };
-    let response = gateway.submit_batch(batch, query.min_height, &caller).await?;
+    let response = gateway.submit_batch(batch, key_problems, query.min_height, &caller).await?;
     Ok(format.build_response(response, |response| response))
 }
 

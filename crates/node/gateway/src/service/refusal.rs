@@ -28,6 +28,8 @@ const MAX_SENDER_CHECKS_PER_SECOND: std::num::NonZeroU32 = std::num::NonZeroU32:
 
 /// A sender's account with the block that it was read at.
 type SenderRead = Result<(Arc<BlockView>, Account), Problem>;
+/// A transaction, with the error of its key proofs if it has one.
+type Suspect<'a> = (&'a SignedTransaction, Option<&'a Problem>);
 type Explanations = Vec<Result<TransactionStatus, Problem>>;
 
 /// Returns the signers of the pending transactions. Once there are as many as a full batch has senders,
@@ -86,7 +88,7 @@ impl Gateway {
     /// A valid transaction is `pending`.
     pub(super) async fn explain_refusals(
         self: &Arc<Self>,
-        transactions: &[&SignedTransaction],
+        transactions: &[Suspect<'_>],
         min_height: Option<Height>,
     ) -> (Option<Height>, Explanations) {
         match self.examine_transactions(transactions, min_height).await {
@@ -97,7 +99,7 @@ impl Gateway {
 
     async fn examine_transactions(
         self: &Arc<Self>,
-        transactions: &[&SignedTransaction],
+        transactions: &[Suspect<'_>],
         min_height: Option<Height>,
     ) -> Result<(Height, Explanations), Problem> {
         let view = self.select_head(min_height).await?.view;
@@ -136,10 +138,10 @@ impl Gateway {
 
     async fn examine_at_view(
         self: &Arc<Self>,
-        transactions: &[&SignedTransaction],
+        transactions: &[Suspect<'_>],
         mut view: Arc<BlockView>,
     ) -> Result<(Height, Explanations), Problem> {
-        let unsigned = Vec::from_iter(transactions.iter().map(|signed| &signed.transaction));
+        let unsigned = Vec::from_iter(transactions.iter().map(|(signed, _)| &signed.transaction));
         let mut explanations =
             self.read_submission_statuses(&unsigned, &view, Confirmation::ExpiredOnly).await;
         let signers = unsigned.iter().map(|transaction| transaction.list_signers());
@@ -173,9 +175,11 @@ impl Gateway {
                         .iter()
                         .all(|signer| senders.contains_key(signer)) =>
                 {
-                    let result = (self.check_expiry(transaction, self.chain.get_head_height()))
+                    let (signed, key_problem) = transactions[index];
+                    let result = (key_problem.cloned().map_or(Ok(()), Err))
+                        .and_then(|()| self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_restriction(transaction, &view))
-                        .and_then(|()| self.check_authority(transactions[index], &senders))
+                        .and_then(|()| self.check_authority(signed, &senders))
                         .and_then(|()| {
                             Self::check_deadline(transaction, &senders[&transaction.from])
                         });

@@ -51,7 +51,12 @@ pub(crate) struct Submission {
     verdict: Verdict,
     /// Whether some node may hold the transaction, whatever it answered.
     may_be_held: bool,
+    /// The refusal for its key proofs, unless it has executed. No other node gets such a transaction.
+    key_problem: Option<Box<Problem>>,
 }
+
+/// The errors of [`Gateway::check_key_proofs`], by position in the request.
+pub(crate) type KeyProblems = BTreeMap<usize, Problem>;
 
 /// The transactions of a shard are sent in one query for each class, so that none waits for another's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +99,7 @@ impl Batch for SubmissionBatch {
             signed,
             verdict: Verdict::Undecided,
             may_be_held: false,
+            key_problem: None,
         });
         let (route, class) = (Route::new(&gateway, self.0), SubmissionClass::Ordinary);
         let mut shard = ShardSubmission { route, class, submissions: submissions.collect() };
@@ -213,23 +219,34 @@ impl Gateway {
         self: &Arc<Self>,
         transactions: &[TransactionJson],
         min_height: Option<Height>,
-    ) -> Result<Vec<SignedTransaction>, Problem> {
+    ) -> Result<(Vec<SignedTransaction>, KeyProblems), Problem> {
         let has_unknown_currency =
             || transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err());
         self.wait_for_currencies(min_height, has_unknown_currency).await?;
         let mut converted = Vec::with_capacity(transactions.len());
-        for json in transactions {
+        let mut key_problems = KeyProblems::new();
+        for (index, json) in transactions.iter().enumerate() {
             let signed = json.to_signed(&self.spec)?;
-            self.check_key_proofs(&signed.transaction, &json.list_key_proofs())?;
+            if let Err(problem) =
+                self.check_key_proofs(&signed.transaction, &json.list_key_proofs())
+            {
+                key_problems.insert(index, problem);
+            }
             converted.push(signed);
             // Each item may cost a signature verification.
             tokio::task::coop::consume_budget().await;
         }
-        Ok(converted)
+        Ok((converted, key_problems))
     }
 
-    /// Checks the `proofs` that a request has for the new keys of `transaction`. A binary body has none.
-    pub(crate) fn check_key_proofs(
+    /// Checks the `transactions` of a binary body, which has no key proofs.
+    pub(crate) fn list_key_problems(&self, transactions: &[SignedTransaction]) -> KeyProblems {
+        let results = transactions.iter().map(|one| self.check_key_proofs(&one.transaction, &[]));
+        results.enumerate().filter_map(|(index, result)| Some((index, result.err()?))).collect()
+    }
+
+    /// Checks the `proofs` that a request has for the new keys of `transaction`.
+    fn check_key_proofs(
         &self,
         transaction: &Transaction,
         proofs: &[Signature],
@@ -262,6 +279,7 @@ impl Gateway {
     pub(crate) async fn submit_batch(
         self: &Arc<Self>,
         batch: BinaryBatch,
+        mut key_problems: KeyProblems,
         min_height: Option<Height>,
         caller: &Caller,
     ) -> Result<BatchResponse, Problem> {
@@ -302,15 +320,19 @@ impl Gateway {
         let common_view = head.as_ref().ok().and_then(|head| self.find_common_view(&head.view));
         let (transaction_count, mut groups) = (transactions.len(), BTreeMap::<_, Vec<_>>::new());
         for (index, signed) in transactions.into_iter().map(Arc::new).enumerate() {
+            let key_problem = key_problems.remove(&index).map(Box::new);
             let verdict = match std::mem::replace(&mut charges[index], Ok(()))
                 .map_err(|problem| *problem)
                 .and_then(|()| check_version(&signed, version))
-                .and_then(|()| self.check_stateless_rules(&signed, known_height, timestamp_ms))
-            {
+                .and_then(|()| {
+                    self.check_stateless_rules(&signed, known_height, timestamp_ms)
+                        .map_err(|problem| key_problem.as_deref().cloned().unwrap_or(problem))
+                }) {
                 Err(problem) => Verdict::Refused(problem),
                 // If it has executed, or its payment id is used, the answer is that outcome.
                 Ok(())
                     if is_suspect
+                        || key_problem.is_some()
                         || self.check_expiry(&signed.transaction, known_height).is_err()
                         || self.check_registrar(&signed.transaction).is_err()
                         || may_be_suspended(&self.spec, &signed.transaction.operation)
@@ -329,7 +351,7 @@ impl Gateway {
                 SubmissionClass::Ordinary
             };
             let group = groups.entry((class, self.spec.get_shard(transaction.from))).or_default();
-            group.push(Submission { index, signed, verdict, may_be_held: false });
+            group.push(Submission { index, signed, verdict, may_be_held: false, key_problem });
         }
         let mut shards = Vec::from_iter(groups.into_iter().map(|((class, shard), submissions)| {
             ShardSubmission { route: Route::new(self, shard), class, submissions }
@@ -358,7 +380,7 @@ impl Gateway {
 
         let mut results = vec![None; transaction_count];
         for ShardSubmission { route, submissions, .. } in shards {
-            for Submission { index, signed, verdict, may_be_held } in submissions {
+            for Submission { index, signed, verdict, may_be_held, .. } in submissions {
                 let result = match verdict {
                     Verdict::Accepted => Ok(TransactionState::Accepted.into()),
                     Verdict::Examined(result) => result,
@@ -455,11 +477,15 @@ impl Gateway {
             matches!(submission.verdict, Verdict::Suspect | Verdict::Examined(_))
         });
         selected.iter().find(|submission| matches!(submission.verdict, Verdict::Suspect))?;
-        let transactions = Vec::from_iter(selected.iter().map(|submission| &*submission.signed));
+        let transactions =
+            Vec::from_iter(selected.iter().map(|one| (&*one.signed, one.key_problem.as_deref())));
         let (height, explanations) = self.explain_refusals(&transactions, min_height).await;
         for (submission, explanation) in selected.into_iter().zip(explanations) {
             submission.verdict = match explanation {
-                Ok(status) if status.state == TransactionState::Pending => Verdict::Undecided,
+                Ok(status) if status.state == TransactionState::Pending => {
+                    let key_problem = submission.key_problem.as_deref().cloned();
+                    key_problem.map_or(Verdict::Undecided, Verdict::Refused)
+                }
                 result => Verdict::Examined(result),
             };
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use basalt_api::{
-    Disposition, ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse,
-    TransactionState, routes,
+    BatchRequest, BatchResponse, Disposition, ErrorCode, Problem, SubmitRequest, TransactionJson,
+    TransactionResponse, TransactionState, routes,
 };
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
@@ -64,7 +64,9 @@ async fn refuses_every_secret_key_in_place_of_a_public_key() {
         ] {
             let request = cluster.client.post(cluster.format_url(0, path)).body(body);
             let request = request.header("content-type", routes::BINARY_MEDIA_TYPE);
-            let result = send_request::<serde_json::Value>(request).await;
+            let result = send_request::<BatchResponse>(request).await;
+            let result =
+                result.and_then(|mut batch| batch.results.remove(0).error.map_or(Ok(()), Err));
             assert_eq!(get_error_code(result), ErrorCode::MalformedRequest, "{path}");
         }
     }
@@ -73,6 +75,41 @@ async fn refuses_every_secret_key_in_place_of_a_public_key() {
     let rotation = Operation::RotateKey { public_key: create_key().public_key() };
     let rotation = cluster.ledger.sign_operation(REGISTRAR, 0, rotation);
     submit_with_proof(&cluster, 0, &rotation, Some(create_key().proof())).await.unwrap();
+}
+
+#[tokio::test]
+async fn repeat_without_key_proof_gets_its_outcome_and_a_missing_proof_fails_only_its_item() {
+    let mut cluster = start_version(ProtocolVersion::V5);
+    let opening = Operation::OpenAccount { public_key: create_key().public_key() };
+    let [executed, unproved] =
+        [0, 1].map(|nonce| cluster.ledger.sign_operation(REGISTRAR, nonce, opening.clone()));
+    let transfer = cluster.ledger.sign_transfer(AccountId(4), AccountId(6), 1, 0);
+    cluster.finalize_block(std::slice::from_ref(&executed), &[]);
+    cluster.finalize_blocks(2);
+    for node in [0, OBSERVER] {
+        let response = submit_with_proof(&cluster, node, &executed, None).await.unwrap();
+        assert_eq!(response.status.opened_account, Some(AccountId(32)));
+
+        let transactions = [&executed, &unproved, &transfer]
+            .map(|one| TransactionJson::from_signed(cluster.spec(), &one.signed));
+        let batch = BatchRequest {
+            chain_id: *cluster.spec().chain_id(),
+            transactions: transactions.into(),
+        };
+        let request = cluster.client.post(cluster.format_url(node, routes::TRANSACTION_BATCH));
+        let response: BatchResponse = send_request(request.json(&batch)).await.unwrap();
+        let results = response.results.into_iter();
+        assert_eq!(
+            Vec::from_iter(results.map(|item| (item.status.state, item.error.map(|one| one.code)))),
+            [
+                (TransactionState::Applied, None),
+                (TransactionState::Refused, Some(ErrorCode::MalformedRequest)),
+                (TransactionState::Accepted, None)
+            ]
+        );
+    }
+    let network = cluster.network.lock();
+    assert!(network.mempool.iter().all(|pending| pending.signed == transfer.signed));
 }
 
 #[tokio::test]
