@@ -58,8 +58,25 @@ impl SigningKeys {
         single.into_iter().chain(list.iter().copied())
     }
 
-    /// Returns the only key, or the hash of a list. A replica forwards this with the transaction.
+    /// Returns the only key, or a hash of a list. A replica forwards this with the transaction.
+    ///
+    /// The fingerprint of a list with one signature is never a usable key. Otherwise the account could
+    /// rotate to it, and the forwarded signature would count as a forgery under that key.
     pub fn compute_fingerprint(&self) -> PublicKey {
+        let mut fingerprint = self.compute_legacy_fingerprint();
+        while matches!(self, Self::List(keys) if keys.len() == 1) && fingerprint.is_usable() {
+            fingerprint = PublicKey(Hash::from_value(HashDomain::SigningKeys, &fingerprint).0);
+        }
+        fingerprint
+    }
+
+    /// Returns whether a replica of this release or of 0.5.0 forwards these keys as `fingerprint`.
+    pub fn has_fingerprint(&self, fingerprint: PublicKey) -> bool {
+        self.compute_legacy_fingerprint() == fingerprint
+            || self.compute_fingerprint() == fingerprint
+    }
+
+    fn compute_legacy_fingerprint(&self) -> PublicKey {
         match self {
             Self::Single(public_key) => *public_key,
             Self::List(keys) => PublicKey(Hash::from_value(HashDomain::SigningKeys, keys).0),
@@ -187,5 +204,27 @@ impl VerifiedTransaction {
         find_authority: impl Fn(AccountId) -> Option<&'a Authority<Ranges>>,
     ) -> bool {
         resolve_signing_keys(&self.signed, find_authority).is_ok_and(|keys| keys == self.keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_account_can_rotate_to_the_fingerprint_of_a_list_with_one_signature() {
+        let mut usable_hash_count = 0;
+        for byte in 0..64 {
+            let key_set_id = Some(PublicKey([byte; 32]));
+            let list = [SigningKey { public_key: PublicKey([1; 32]), key_set_id }];
+            let hash = PublicKey(Hash::from_value(HashDomain::SigningKeys, &list.to_vec()).0);
+            usable_hash_count += usize::from(hash.is_usable());
+            let keys = SigningKeys::from_iter(list);
+            assert!(!keys.compute_fingerprint().is_usable(), "key_set_id {byte}");
+            assert!(keys.has_fingerprint(keys.compute_fingerprint()));
+            assert!(keys.has_fingerprint(hash), "0.5.0 forwards the plain hash");
+            assert!(!keys.has_fingerprint(list[0].public_key));
+        }
+        assert!(usable_hash_count > 0);
     }
 }

@@ -65,7 +65,7 @@ impl CheckedBatch {
     /// Refuses the transactions whose keys have another fingerprint than that in `public_keys`.
     pub fn require_keys(&mut self, public_keys: &[basalt_types::PublicKey]) {
         self.filter_unverified(|index, checked| {
-            let is_equal = checked.transaction.keys.compute_fingerprint() == public_keys[index];
+            let is_equal = checked.transaction.keys.has_fingerprint(public_keys[index]);
             is_equal.then_some(true).ok_or(TransactionError::InvalidSignature.into())
         });
     }
