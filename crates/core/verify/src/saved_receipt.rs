@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt, sync::Arc};
 
 use basalt_api::{Encoded, TransactionResponse};
 use basalt_types::{
-    BlockHeader, ChainSpec, Commit, EpochError, EpochProof, FinalizedHeader, Height,
+    BlockHeader, ChainSpec, Commit, EpochError, EpochProof, FinalizedHeader, Height, Restart,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -130,6 +130,30 @@ impl<'de> Visitor<'de> for Fields {
     }
 }
 
+impl SavedReceipt {
+    /// Returns a copy of `spec` with the verified epochs of this receipt, which may add its currency.
+    pub fn extend_spec(&self, spec: &ChainSpec) -> Result<ChainSpec, EpochError> {
+        let spec = spec.clone_through_epoch(u32::MAX);
+        for Encoded(proof) in &self.epoch_proofs {
+            let FinalizedHeader { header, commit } = &proof.last_header;
+            if find_replacement(&spec, header, commit).is_none() {
+                spec.add_epoch(proof.clone())?;
+            }
+        }
+        Ok(spec)
+    }
+}
+
+/// Returns the restart that has replaced `header`. A kept block may have been saved with the epochs and
+/// the successor of a replaced branch.
+fn find_replacement<'a>(
+    spec: &'a ChainSpec,
+    header: &BlockHeader,
+    commit: &Commit,
+) -> Option<&'a Restart> {
+    spec.find_restart(header.height).filter(|_| spec.verify_commit(header, commit).is_err())
+}
+
 /// Verifies a saved receipt without a network, and returns its proved response. `text` is
 /// the JSON of a [`SavedReceipt`]. Only the epochs that `spec` knows protect against retired keys.
 pub fn verify_saved_receipt(
@@ -138,26 +162,17 @@ pub fn verify_saved_receipt(
 ) -> Result<TransactionResponse, ReceiptError> {
     let receipt: SavedReceipt = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
     check_added_fields(&receipt, text)?;
-    let SavedReceipt { response: saved, epoch_proofs, mut descendants } = receipt;
-    let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
     // A receipt must not teach the caller's verifier an epoch.
-    let spec = spec.clone_through_epoch(u32::MAX);
-    // A kept block may have been saved with the epochs and the successor of a replaced branch.
-    let find_replacement = |header: &BlockHeader, commit: &Commit| {
-        spec.find_restart(header.height).filter(|_| spec.verify_commit(header, commit).is_err())
-    };
-    for Encoded(proof) in epoch_proofs {
-        if find_replacement(&proof.last_header.header, &proof.last_header.commit).is_none() {
-            spec.add_epoch(proof)?;
-        }
-    }
+    let spec = receipt.extend_spec(spec)?;
+    let SavedReceipt { response: saved, mut descendants, .. } = receipt;
+    let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
     for shard in proof.iter_chunks().map(|chunk| &chunk.shard) {
-        if let Some(restart) = find_replacement(&shard.header.0, &shard.commit.0) {
+        if let Some(restart) = find_replacement(&spec, &shard.header.0, &shard.commit.0) {
             let height = shard.header.0.height;
             return Err(ReceiptError::Undone { height, restart_height: restart.height });
         }
     }
-    descendants.retain(|one| find_replacement(&one.0.header, &one.0.commit).is_none());
+    descendants.retain(|one| find_replacement(&spec, &one.0.header, &one.0.commit).is_none());
     let spec = Arc::new(spec);
     let proofs = ProofVerifier::new(spec.clone());
     if descendants.is_empty() {

@@ -77,11 +77,7 @@ impl Genesis {
         let verify_content = || -> Result<Value, Box<dyn std::error::Error>> {
             let text = str::from_utf8(content)?;
             let receipt = verify_receipt(self.trusted.clone(), text)?;
-            // The verified epochs of the receipt may add its currency.
-            let spec = self.trusted.clone_through_epoch(u32::MAX);
-            for proof in serde_json::from_str::<SavedReceipt>(text)?.epoch_proofs {
-                spec.add_epoch(proof.0)?;
-            }
+            let spec = serde_json::from_str::<SavedReceipt>(text)?.extend_spec(&self.trusted)?;
             Ok(json!(ReceiptJson::new(&spec, &receipt)))
         };
         verify_content().map_err(|error| Failure::new(FailureKind::Proof, error))

@@ -62,10 +62,7 @@ pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<
     let (spec, text) = (Arc::new(spec), fs::read_to_string(&path).with_path(&path)?);
     let receipt =
         verify_receipt(spec.clone(), &text).with_context(|| path.display().to_string())?;
-    // The verified epochs of the receipt may add its currency.
-    for proof in serde_json::from_str::<SavedReceipt>(&text)?.epoch_proofs {
-        spec.add_epoch(proof.0)?;
-    }
+    let spec = serde_json::from_str::<SavedReceipt>(&text)?.extend_spec(&spec)?;
     let description =
         describe_transaction(&spec, receipt.id, &receipt.status, Some(&receipt.operation));
     let mut text = format!("{description}\nTransaction {}", receipt.id);

@@ -535,3 +535,17 @@ async fn splits_a_look_up_that_a_node_cannot_answer_within_the_request_timeout()
     let statuses = client.fetch_payments(SENDER, &payment_ids).await.unwrap();
     assert!(statuses.iter().all(|status| status.get_state() == TransactionState::Credited));
 }
+
+#[test]
+fn kept_receipt_adds_no_epoch_that_a_restart_has_replaced() {
+    let (chain, receipts) = build_changed_chain();
+    // The receipt of an early payment, saved after both changes.
+    let (receipt, genesis_spec) = (&receipts[3], chain.ledger.spec().clone_without_epochs());
+    assert_eq!(receipt.extend_spec(&genesis_spec).unwrap().get_latest_validators().epoch(), 2);
+
+    let height = receipt.response.status.debit_height.unwrap();
+    let restarted =
+        basalt_api::testing::restart_spec(&genesis_spec, height, Hash::default(), false);
+    assert!(restarted.add_epoch(receipt.epoch_proofs[0].0.clone()).is_err());
+    assert_eq!(receipt.extend_spec(&restarted).unwrap().get_latest_validators().epoch(), 0);
+}
