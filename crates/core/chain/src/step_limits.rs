@@ -229,14 +229,26 @@ impl ChainState {
         if !signed.change.requires_readiness() {
             return Ok(());
         }
-        let (config, is_ready) = (self.epochs().get_config(spec), |id: &ValidatorId| {
-            signed.approvals.signers.contains(id.as_index())
-        });
+        let has_approved = |id: &ValidatorId| signed.approvals.signers.contains(id.as_index());
+        self.check_ready_validators(spec, &signed.change, has_approved)
+    }
+
+    /// Checks that the validators for which `is_ready` holds suffice for the version that `change` activates.
+    pub fn check_ready_validators(
+        &self,
+        spec: &ChainSpec,
+        change: &Change,
+        is_ready: impl Fn(&ValidatorId) -> bool + Copy,
+    ) -> Result<(), ChangeError> {
+        let config = self.epochs().get_config(spec);
         let ready_stake: u64 =
             config.iter_validators().filter(is_ready).map(|id| config.get_stake(id)).sum();
         let total_stake = config.sum_total_stake();
-        if ready_stake < signed.change.compute_required_stake(total_stake) {
+        if ready_stake < change.compute_required_stake(total_stake) {
             return Err(ChangeError::ReadyStake { ready_stake, total_stake });
+        }
+        if !change.requires_readiness() {
+            return Ok(());
         }
         spec.iter_shards().try_for_each(|shard| {
             let mut replicas = self.get_latest_placement(spec).get_replicas(shard).to_vec();

@@ -2,7 +2,7 @@
 
 use basalt_mempool::AdmissionError;
 use basalt_runtime::ShardState;
-use basalt_types::{Height, PeerId, ShardId, SignedChange, SignedTransaction};
+use basalt_types::{Height, PeerId, ProtocolVersion, ShardId, SignedChange, SignedTransaction};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
@@ -43,6 +43,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns a number that changes with each new connection to `peer`, if one is open.
     fn get_connection_id(&self, peer: PeerId) -> Option<u64>;
+
+    /// Returns the last protocol version of `peer`, if its latest connection has shown an earlier release.
+    fn find_last_version(&self, peer: PeerId) -> Option<ProtocolVersion>;
 
     /// Returns whether a connection to `peer` is open.
     fn is_peer_connected(&self, peer: PeerId) -> bool {

@@ -6,7 +6,7 @@ use basalt_api::{
     ChangeQuery, ChangeRequest, ChangeResponse, ChangeState, Encoded, ErrorCode, Problem,
     ReadQuery, ValidatorListResponse,
 };
-use basalt_types::{AddressRecord, AggregateSignature, Change};
+use basalt_types::{AddressRecord, AggregateSignature, Change, Edit};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
 use crate::{Client, ClientError, NodeClient, NodeError, node_pool::NodePool};
@@ -19,6 +19,8 @@ const ADDRESS_SOURCE_COUNT: usize = 3;
 const VERSION_SOURCE_COUNT: usize = 32;
 /// Version prefixes of the releases that lack some limits of a change.
 const OLD_RELEASES: [&str; 3] = ["0.1.", "0.2.", "0.3."];
+/// Version prefixes of the later releases that accept an activation without checking the running nodes.
+const UNCHECKED_ACTIVATION_RELEASES: [&str; 2] = ["0.4.", "0.5."];
 
 type ChangeAnswer = Result<ChangeResponse, Problem>;
 
@@ -51,9 +53,9 @@ impl Client {
     }
 
     /// Checks `change` on up to three nodes, and submits its `approvals`, if any, once most answers
-    /// accept it. It asks no node before release 0.4.0, and is `Unavailable` if it finds no later one.
-    /// Returns the least advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves
-    /// a result.
+    /// accept it. It asks no node before release 0.4.0, or 0.6.0 for an activation, and is `Unavailable`
+    /// if it finds no later one. Returns the least advanced answer, or else a node's refusal. Only
+    /// [`Self::update_epochs`] proves a result.
     pub async fn submit_change(
         &self,
         change: &Change,
@@ -71,7 +73,7 @@ impl Client {
     ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
         let query =
             ChangeQuery { min_height: Some(self.get_head_height().await?), abandon_history };
-        let pool = &self.select_upgraded_nodes().await?;
+        let pool = &self.select_upgraded_nodes(change).await?;
         let mut body = ChangeRequest {
             chain_id: *self.spec.chain_id(),
             change: change.clone(),
@@ -92,20 +94,30 @@ impl Client {
         Ok(select_least_advanced(self.collect_change_answers(pool, &body, query).await?))
     }
 
-    /// Returns the nodes that report a release with all limits of a change.
-    async fn select_upgraded_nodes(&self) -> Result<NodePool, ClientError> {
+    /// Returns the nodes that report a release with all limits of `change`.
+    async fn select_upgraded_nodes(&self, change: &Change) -> Result<NodePool, ClientError> {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         let request = |node: NodeClient| async move {
             node.get_node_status().await.map(|status| (node.clone(), status.version))
         };
         let mut versions = self.pool.poll_nodes(VERSION_SOURCE_COUNT, options, request).await?;
-        versions.retain(|(_, version)| !OLD_RELEASES.iter().any(|old| version.starts_with(old)));
+        let (further_releases, first_release) =
+            if change.edits.iter().any(|edit| matches!(edit, Edit::ActivateVersion { .. })) {
+                (&UNCHECKED_ACTIVATION_RELEASES[..], "0.6.0")
+            } else {
+                (&[][..], "0.4.0")
+            };
+        versions.retain(|(_, version)| {
+            !OLD_RELEASES.iter().chain(further_releases).any(|old| version.starts_with(old))
+        });
         let pool = self.pool.filter_nodes(|node| {
             versions.iter().any(|(upgraded, _)| upgraded.api_url() == node.api_url())
         });
         pool.ok_or_else(|| {
-            let message = "earlier releases than 0.4.0 cannot check a change; upgrade a node, or list an upgraded one";
-            ClientError::from_several_nodes(NodeError::Transport(message.to_owned()))
+            let message = format!(
+                "earlier releases than {first_release} cannot check this change; upgrade a node, or list an upgraded one"
+            );
+            ClientError::from_several_nodes(NodeError::Transport(message))
         })
     }
 

@@ -10,7 +10,7 @@ use basalt_api::{
     ReadQuery, ValidatorJson, ValidatorListResponse, routes, schema,
 };
 use basalt_chain::{ChainHead, ONLINE_WINDOW_BLOCKS};
-use basalt_types::{ChangeError, ShardId, SignedChange, ValidatorId};
+use basalt_types::{Change, ChangeError, Edit, ShardId, SignedChange, ValidatorId};
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Query};
@@ -139,11 +139,42 @@ pub(super) async fn submit_change(
             .map_err(|error| describe_change_error(&checked_head, error))
     };
     let (response, signed) = gateway.limits.change_checks.run_blocking(handle_request).await?;
-    if response.state < ChangeState::Pending && !abandon_history {
-        gateway.check_departing_history(&head, &change).await?;
+    if response.state < ChangeState::Pending {
+        check_running_releases(&gateway, &head, &change)?;
+        if !abandon_history {
+            gateway.check_departing_history(&head, &change).await?;
+        }
     }
     signed.into_iter().for_each(|signed| gateway.backend.submit_change(signed));
     Ok(format.build_response(response, |response| response))
+}
+
+/// Fails if `change` activates a version that some validators' nodes lack, and the other online validators
+/// are too few for it. An approval shows only the release of the command that has signed it.
+fn check_running_releases(
+    gateway: &Gateway,
+    head: &ChainHead,
+    change: &Change,
+) -> Result<(), Problem> {
+    for edit in &change.edits {
+        let &Edit::ActivateVersion { version, .. } = edit else { continue };
+        let is_outdated = |id: &ValidatorId| {
+            let last_version = gateway.backend.find_last_version((*id).into());
+            last_version.is_some_and(|last| u16::from(last) < version)
+        };
+        let outdated = Vec::from_iter(head.validators().iter_validators().filter(is_outdated));
+        let is_ready = |id: &ValidatorId| head.state().is_online(*id) && !outdated.contains(id);
+        if !outdated.is_empty()
+            && head.state().check_ready_validators(head.spec(), change, is_ready).is_err()
+        {
+            let ids = Vec::from_iter(outdated.iter().map(ToString::to_string)).join(", ");
+            let detail = format!(
+                "too few running nodes support version {version}; upgrade and restart these validators: {ids}"
+            );
+            return Err(Problem::new(ErrorCode::InvalidChange, detail));
+        }
+    }
+    Ok(())
 }
 
 /// A validator without an acknowledgement is known to be stopped only once the chain has a whole window

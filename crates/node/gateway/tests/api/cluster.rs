@@ -39,6 +39,8 @@ pub struct Network {
     pub allowed_observers: Vec<usize>,
     /// The number of times that each node has reconnected.
     pub reconnection_counts: BTreeMap<usize, u64>,
+    /// The last protocol version of each node that runs an earlier release.
+    pub last_versions: BTreeMap<usize, basalt_types::ProtocolVersion>,
     pub barrier_height: Option<Height>,
     pub is_stalled: bool,
     pub barrier_count: usize,
@@ -128,6 +130,10 @@ impl Backend for TestBackend {
             let reply = gateway?.answer_peer_query(sender, request).await;
             fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
         })
+    }
+
+    fn find_last_version(&self, peer: PeerId) -> Option<basalt_types::ProtocolVersion> {
+        self.network.lock().last_versions.get(&peer.as_index()).copied()
     }
 
     fn get_connection_id(&self, peer: PeerId) -> Option<u64> {

@@ -194,3 +194,28 @@ async fn refuses_to_remove_only_a_replica_whose_history_no_other_would_backfill(
     assert!(problem.detail.starts_with(expected), "{problem:?}");
     check_removal("abandon_history=true").await.unwrap();
 }
+
+#[tokio::test]
+async fn activates_a_version_only_once_enough_running_nodes_support_it() {
+    let cluster = crate::new_keys::start_version(ProtocolVersion::V5);
+    let head = Arc::new(build_online_head(cluster.spec()));
+    NODES.iter().for_each(|&node| cluster.nodes[node].gateway.report_chain_head(head.clone()));
+    // Each of the 6 validators is one of the 3 replicas of a shard.
+    for (outdated_nodes, is_forced, expected_suffix) in [
+        (&[][..], false, None),
+        (&[1], false, Some("validators: 1")),
+        (&[1], true, None),
+        (&[1, 3, 4], true, Some("validators: 1, 3, 4")),
+    ] {
+        cluster.network.lock().last_versions =
+            outdated_nodes.iter().map(|&node| (node, ProtocolVersion::V5)).collect();
+        for node in NODES {
+            let edits = vec![Edit::ActivateVersion { version: 6, is_forced }];
+            match (check_change(&cluster, node, "", edits).await, expected_suffix) {
+                (Ok(_), None) => {}
+                (Err(problem), Some(suffix)) if problem.detail.ends_with(suffix) => {}
+                (result, _) => panic!("{outdated_nodes:?}, is_forced={is_forced}: {result:?}"),
+            }
+        }
+    }
+}

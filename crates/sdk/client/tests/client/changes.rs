@@ -83,3 +83,14 @@ async fn sends_no_approvals_if_no_upgraded_node_answers() {
     assert!(error.to_string().contains("upgrade a node"), "{error}");
     assert_eq!(*network.approved_change_count.lock(), 0);
 }
+
+#[tokio::test]
+async fn sends_no_activation_to_a_release_that_does_not_check_the_running_nodes() {
+    let network = MockNetwork::new();
+    network.chain.lock().finalize_blocks(2);
+    let client = network.create_client(&[Honest, Honest]).await;
+    let edits = vec![basalt_types::Edit::ActivateVersion { version: 6, is_forced: false }];
+    let change = Change { epoch: 1, expiry_height: Height(900), edits };
+    let error = client.submit_change(&change, None).await.unwrap_err();
+    assert!(error.to_string().contains("earlier releases than 0.6.0"), "{error}");
+}

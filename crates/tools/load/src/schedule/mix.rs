@@ -52,7 +52,8 @@ impl MixSettings {
         let min_version = spec.get_latest_validators().config().min_version;
         let version = min_version.max(spec.genesis().version.into());
         ensure!(
-            version >= Feature::Holds.get_first_version().into(),
+            // A restart activates version 5 too.
+            version >= Feature::Holds.get_first_version().into() || !spec.restarts().is_empty(),
             "wallet-mix requires protocol version 5, in the genesis or in genesis.epochs.json"
         );
         let min_count = u64::from(PROVIDER_COUNT + 1) * u64::from(spec.shard_count());
@@ -209,6 +210,21 @@ mod tests {
 
     const SHARD_COUNT: u16 = 64;
     const TREASURY: AccountId = AccountId(200_000_002);
+
+    #[test]
+    fn accepts_a_chain_that_a_restart_has_moved_to_version_5() {
+        use basalt_runtime::testing::{TestConfig, TestLedger};
+        use basalt_types::{Height, ProtocolVersion};
+
+        let ledger = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V4);
+        let mut genesis = ledger.spec().genesis().clone();
+        genesis.currencies[1].code = TARGET_CURRENCY_CODE.into();
+        let ledger = TestLedger::from_genesis(genesis, ledger.states);
+        let spec = ledger.spec();
+        let restarted = basalt_api::testing::restart_spec(spec, Height(0), *spec.chain_id(), false);
+        assert!(MixSettings::new(spec, 1000, 1).is_err());
+        MixSettings::new(&restarted, 1000, 1).unwrap();
+    }
 
     fn generate_operations(
         seconds: u64,
