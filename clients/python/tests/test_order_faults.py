@@ -19,6 +19,7 @@ from basalt_ledger import (
     BasaltError,
     ChangeAccount,
     Client,
+    CoSignedOrder,
     Hold,
     Leg,
     OutcomeUnknownError,
@@ -309,6 +310,15 @@ def test_paid_id_is_not_pending_under_another_account(client, derive_sender):
     recipient, payment_id = format_account_id(597), client.generate_payment_id()
     client.execute_order(*derive_sender(596), Transfer(recipient, "USD", 1), payment_id=payment_id)
     assert client.get_payment(recipient, payment_id).state != "pending"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the look-up of an id takes no terms")
+def test_id_of_an_unpaid_order_is_not_credited(client, derive_sender):
+    (customer, key), recipient = derive_sender(598), format_account_id(599)
+    payment = Payment([Leg(customer, recipient, "USD", AMOUNT)], valid_until_ms=2**47)
+    order = CoSignedOrder(customer, client.generate_payment_id(), payment)
+    client.execute_order(customer, key, Transfer(recipient, "USD", 1), payment_id=order.payment_id)
+    assert client.get_payment(customer, order.payment_id).state != "credited"
 
 
 @pytest.mark.xfail(strict=True, reason="only the hold's transaction shows a settler its terms")
