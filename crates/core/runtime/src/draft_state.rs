@@ -137,6 +137,10 @@ impl LedgerView for DraftState<'_> {
         self.find_authority(account)?.find_holds()
     }
 
+    fn get_version(&self) -> basalt_types::ProtocolVersion {
+        self.input.version
+    }
+
     fn get_hold_count(&self) -> u32 {
         self.hold_count
     }

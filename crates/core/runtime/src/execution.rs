@@ -491,6 +491,10 @@ impl LedgerView for TransactionView<'_> {
         self.executor.store.find_authority(account)?.find_holds()
     }
 
+    fn get_version(&self) -> ProtocolVersion {
+        self.executor.input.version
+    }
+
     fn get_hold_count(&self) -> u32 {
         self.executor.hold_count
     }

@@ -86,6 +86,8 @@ pub enum Feature {
     KeyGenerations,
     /// The pause after a restart admits the settlement of a hold that is about to expire.
     ExpiringSettlements,
+    /// Each sender can have a few open holds, however many its shard has.
+    GuaranteedHolds,
 }
 
 impl Feature {
@@ -128,6 +130,7 @@ impl Feature {
             Self::TurnCycles
             | Self::KeyGenerations
             | Self::CompletionKeyProofs
+            | Self::GuaranteedHolds
             | Self::ExpiringSettlements => ProtocolVersion::V6,
         }
     }

@@ -14,10 +14,12 @@ pub const MAX_HOLD_LIFETIME_MS: u64 = 31 * 24 * 3_600_000;
 pub const MAX_SENDER_HOLDS: usize = 256;
 /// Maximum encoded size of those holds. An eighth of `max_witness_bytes` replaces it if that is less.
 pub const MAX_SENDER_HOLD_BYTES: usize = 32 << 10;
-/// Maximum number of open holds of one shard.
+/// The number of a shard's open holds from which a sender has only [`GUARANTEED_HOLD_BYTES`].
 pub const MAX_SHARD_HOLDS: u32 = 1 << 16;
 /// Replaces [`MAX_SENDER_HOLDS`] from half of [`MAX_SHARD_HOLDS`] on, so that a few senders cannot use it up.
 pub const MAX_CONGESTED_SENDER_HOLDS: usize = 16;
+/// Replaces [`MAX_SENDER_HOLD_BYTES`] from [`MAX_SHARD_HOLDS`] on. It is 0 before [`crate::Feature::GuaranteedHolds`].
+pub const GUARANTEED_HOLD_BYTES: usize = 2 << 10;
 
 /// The terms of [`Operation::Hold`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -83,8 +83,8 @@ pub use genesis::{
 };
 pub use history::{BlockHistory, ChunkHistory, compute_history_root};
 pub use hold::{
-    Hold, MAX_CONGESTED_SENDER_HOLDS, MAX_HOLD_LIFETIME_MS, MAX_SENDER_HOLD_BYTES,
-    MAX_SENDER_HOLDS, MAX_SHARD_HOLDS, OpenHold, Settlement,
+    GUARANTEED_HOLD_BYTES, Hold, MAX_CONGESTED_SENDER_HOLDS, MAX_HOLD_LIFETIME_MS,
+    MAX_SENDER_HOLD_BYTES, MAX_SENDER_HOLDS, MAX_SHARD_HOLDS, OpenHold, Settlement,
 };
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,

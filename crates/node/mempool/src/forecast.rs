@@ -82,6 +82,11 @@ impl LedgerView for Forecast<'_> {
         None
     }
 
+    fn get_version(&self) -> basalt_types::ProtocolVersion {
+        // It matters only to a shard with open holds.
+        basalt_types::ProtocolVersion::LATEST
+    }
+
     fn get_hold_count(&self) -> u32 {
         0
     }

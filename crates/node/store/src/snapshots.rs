@@ -34,8 +34,8 @@ use crate::record_file::{Extent, RecordFile, RecordWriter, ValueRange};
 use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
 
-/// Exceeds a part whose 4,096 accounts each have all currencies and 1,024 nonce ranges of 16 bytes, and
-/// together all 65,536 holds of their shard, of 512 bytes.
+/// Exceeds a part whose 4,096 accounts each have all currencies, 1,024 nonce ranges of 16 bytes, and
+/// 2 KiB of guaranteed holds, and together 65,536 further holds of 512 bytes.
 pub const MAX_PART_BYTES: usize = 112 << 20;
 
 const MAGIC: Magic = b"BSLTSNAP";

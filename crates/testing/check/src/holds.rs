@@ -21,6 +21,8 @@ const MAX_LIFETIME_MS: u64 = 31 * 24 * 3_600_000;
 const MIN_SENDER_LIMIT: usize = 16;
 const MAX_SENDER_HOLDS: usize = 256;
 const MAX_SHARD_HOLDS: usize = 65_536;
+/// The holds of 512 bytes that fit a sender's guaranteed 2 KiB.
+const MIN_GUARANTEED_HOLDS: usize = 4;
 
 /// The fields of an account read that the model determines.
 #[derive(Debug, Default, Deserialize)]
@@ -103,6 +105,7 @@ impl<'a> HoldModel<'a> {
         hold: &Hold,
         execution: Execution,
         times: ChunkTimes,
+        has_guarantee: bool,
     ) -> bool {
         let reason = execution.decline_reason;
         let is_timely = times.is_expiry_kept(hold.expires_at_ms, execution)
@@ -112,11 +115,13 @@ impl<'a> HoldModel<'a> {
         require!(self.report, P6, is_timely, "{id:?} with {hold:?} has {execution:?} at {times:?}");
         let (sender_count, shard_count) = (self.get_holds(id.from).len(), self.hold_count);
         let is_within_limits = match reason {
-            None => sender_count < MAX_SENDER_HOLDS && shard_count < MAX_SHARD_HOLDS,
+            None if shard_count < MAX_SHARD_HOLDS => sender_count < MAX_SENDER_HOLDS,
+            None => has_guarantee && sender_count < MIN_SENDER_LIMIT,
             Some(DeclineReason::TooManyHolds) => {
                 self.first_height > 1
                     || sender_count >= MIN_SENDER_LIMIT
-                    || shard_count >= MAX_SHARD_HOLDS
+                    || (shard_count >= MAX_SHARD_HOLDS
+                        && (!has_guarantee || sender_count >= MIN_GUARANTEED_HOLDS))
             }
             Some(_) => true,
         };

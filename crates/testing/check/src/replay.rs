@@ -591,9 +591,11 @@ impl ShardModel<'_> {
                 && timestamp_ms <= Some(deadline_ms),
             "{id:?} with deadline_ms {deadline_ms} has {execution:?}, in a block with timestamp_ms {timestamp_ms:?}"
         );
-        if is_late
-            || matches!(terms, Terms::Hold(hold) if !self.holds.check_creation(id, hold, execution, times))
-        {
+        let block = self.context.chain.get_block(height);
+        let has_guarantee = block.is_some_and(|block| block.version.has_guaranteed_holds());
+        let check_hold =
+            |hold| self.holds.check_creation(id, hold, execution, times, has_guarantee);
+        if is_late || matches!(terms, Terms::Hold(hold) if !check_hold(hold)) {
             return;
         }
         require!(

@@ -104,6 +104,11 @@ impl BlockVersion {
         self.0 >= 5
     }
 
+    /// Returns whether a sender can create a few holds, however many its shard has.
+    pub fn has_guaranteed_holds(self) -> bool {
+        self.0 >= 6
+    }
+
     /// Returns whether committees may skip a region, and have quorums for their shard.
     pub fn has_regional_committees(self) -> bool {
         self.0 >= 5

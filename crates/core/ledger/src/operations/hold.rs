@@ -5,8 +5,9 @@
 
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountId, ChainSpec, DeclineReason, MAX_CONGESTED_SENDER_HOLDS, MAX_SENDER_HOLD_BYTES,
-    MAX_SENDER_HOLDS, MAX_SHARD_HOLDS, Outcome, ReplayKey,
+    AccountId, ChainSpec, DeclineReason, Feature, GUARANTEED_HOLD_BYTES,
+    MAX_CONGESTED_SENDER_HOLDS, MAX_SENDER_HOLD_BYTES, MAX_SENDER_HOLDS, MAX_SHARD_HOLDS, Outcome,
+    ReplayKey,
 };
 
 use super::payment::{
@@ -39,10 +40,15 @@ pub(super) fn validate_terms(
 
 impl Hold<'_> {
     fn is_within_limits(&self, view: &impl LedgerView) -> bool {
-        let max_count = match view.get_hold_count() {
-            MAX_SHARD_HOLDS.. => 0,
-            hold_count if hold_count >= MAX_SHARD_HOLDS / 2 => MAX_CONGESTED_SENDER_HOLDS,
-            _ => MAX_SENDER_HOLDS,
+        let (max_count, max_sender_bytes) = match view.get_hold_count() {
+            MAX_SHARD_HOLDS.. if view.get_version().has(Feature::GuaranteedHolds) => {
+                (MAX_CONGESTED_SENDER_HOLDS, GUARANTEED_HOLD_BYTES)
+            }
+            MAX_SHARD_HOLDS.. => return false,
+            hold_count if hold_count >= MAX_SHARD_HOLDS / 2 => {
+                (MAX_CONGESTED_SENDER_HOLDS, MAX_SENDER_HOLD_BYTES)
+            }
+            _ => (MAX_SENDER_HOLDS, MAX_SENDER_HOLD_BYTES),
         };
         let holds = view.find_holds(self.from);
         let (hold_count, byte_count) =
@@ -50,7 +56,7 @@ impl Hold<'_> {
         let max_bytes =
             view.get_spec().parameters().max_witness_bytes as usize / WITNESS_SHARE_DIVISOR;
         hold_count < max_count
-            && byte_count + count_encoded_bytes(self.terms) <= max_bytes.min(MAX_SENDER_HOLD_BYTES)
+            && byte_count + count_encoded_bytes(self.terms) <= max_bytes.min(max_sender_bytes)
     }
 }
 

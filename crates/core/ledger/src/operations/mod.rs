@@ -65,6 +65,9 @@ pub trait LedgerView {
     /// Returns the chain.
     fn get_spec(&self) -> &ChainSpec;
 
+    /// Returns the version of the chunk.
+    fn get_version(&self) -> basalt_types::ProtocolVersion;
+
     /// Returns when the chunk executes.
     fn get_time(&self) -> ExecutionTime;
 

@@ -463,11 +463,12 @@ fn limits_the_number_and_the_bytes_of_a_senders_holds() {
 
 /// Returns a ledger of two shards, in the first of which `sender_count` accounts have `holds_per_sender` holds each.
 fn start_with_holds(account_count: u32, sender_count: u64, holds_per_sender: u64) -> TestLedger {
-    let mut fixture = TestLedger::new(&TestConfig {
-        shard_count: 2,
-        accounts_per_shard: account_count,
-        ..Default::default()
-    });
+    let config =
+        TestConfig { shard_count: 2, accounts_per_shard: account_count, ..Default::default() };
+    add_holds(TestLedger::new(&config), sender_count, holds_per_sender)
+}
+
+fn add_holds(mut fixture: TestLedger, sender_count: u64, holds_per_sender: u64) -> TestLedger {
     let mut candidates = Vec::new();
     for (from, nonce) in
         (0..sender_count).flat_map(|from| (0..holds_per_sender).map(move |nonce| (2 * from, nonce)))
@@ -487,23 +488,50 @@ fn start_with_holds(account_count: u32, sender_count: u64, holds_per_sender: u64
     fixture
 }
 
+/// Execution takes the count from the summary, so an edited one stands for a shard with `hold_count` holds.
+fn set_hold_count(fixture: &mut TestLedger, hold_count: u32) {
+    let mut bytes = encode(&fixture.context.ledger);
+    let summary = fixture.ledger().shards()[0];
+    let [old, new] = [summary.hold_count, hold_count]
+        .map(|hold_count| encode(&ShardSummary { hold_count, ..summary }));
+    let offset = bytes.windows(old.len()).position(|window| window == old).unwrap();
+    bytes.splice(offset..offset + old.len(), new);
+    fixture.context.ledger = decode(&bytes).unwrap();
+}
+
+#[test]
+fn full_shard_grants_each_sender_its_guaranteed_holds() {
+    let mut fixture = start_with_holds(1024, 1, 1);
+    set_hold_count(&mut fixture, MAX_SHARD_HOLDS);
+    let small = build_hold(&[(2000, MERCHANT.0, 0, 1)], SETTLER, EXPIRY_MS);
+    let large = Hold {
+        reference: "x".repeat(64).parse().unwrap(),
+        ..build_hold(&[(2000, MERCHANT.0, 0, 1); 16], SETTLER, EXPIRY_MS)
+    };
+    for (terms, expected_counts) in [(small, 16..=16), (large, 4..=12)] {
+        let candidates =
+            (0..20).map(|number| sign(&fixture, AccountId(2000), number, terms.clone()));
+        let witness =
+            fixture.build_chunk(ShardId(0), &Vec::from_iter(candidates), usize::MAX).witness;
+        let chunk = validate_witness(&fixture.context, &witness).unwrap();
+        let applied_count = chunk.header.hold_count - MAX_SHARD_HOLDS;
+        assert!(expected_counts.contains(&applied_count), "applied_count={applied_count}");
+        assert_eq!(chunk.body.outcomes[19], Outcome::Declined(DeclineReason::TooManyHolds));
+    }
+}
+
 #[test]
 fn keeps_half_of_a_shards_holds_for_senders_with_few() {
     let heavy_count = u64::from(MAX_SHARD_HOLDS) / 2 / MAX_SENDER_HOLDS as u64;
-    let mut fixture = start_with_holds(1024, heavy_count, MAX_SENDER_HOLDS as u64);
+    let config = TestConfig { shard_count: 2, accounts_per_shard: 1024, ..Default::default() };
+    let fixture = TestLedger::from_version(&config, ProtocolVersion::V5);
+    let mut fixture = add_holds(fixture, heavy_count, MAX_SENDER_HOLDS as u64);
     assert_eq!(
         fill_holds(&mut fixture, AccountId(2 * heavy_count), 20),
         MAX_CONGESTED_SENDER_HOLDS
     );
 
-    // Execution takes the count from the summary, so an edited one stands for a nearly full shard.
-    let mut bytes = encode(&fixture.context.ledger);
-    let summary = fixture.ledger().shards()[0];
-    let [old, new] = [summary.hold_count, MAX_SHARD_HOLDS - 1]
-        .map(|hold_count| encode(&ShardSummary { hold_count, ..summary }));
-    let offset = bytes.windows(old.len()).position(|window| window == old).unwrap();
-    bytes.splice(offset..offset + old.len(), new);
-    fixture.context.ledger = decode(&bytes).unwrap();
+    set_hold_count(&mut fixture, MAX_SHARD_HOLDS - 1);
     let terms = build_hold(&[(2000, MERCHANT.0, 0, 1)], SETTLER, EXPIRY_MS);
     let candidates = [0, 1].map(|number| sign(&fixture, AccountId(2000), number, terms.clone()));
     let witness = fixture.build_chunk(ShardId(0), &candidates, usize::MAX).witness;

@@ -130,6 +130,7 @@ pub(crate) struct Model {
     /// Whether a transaction has executed with records.
     pub has_records: bool,
     has_key_generations: bool,
+    has_guaranteed_holds: bool,
     pub roles: Roles,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
@@ -163,6 +164,7 @@ impl Model {
             currency_count: CURRENCY_CODES.len() as u8,
             has_records: false,
             has_key_generations: false,
+            has_guaranteed_holds: false,
             roles: Roles::new(&chain.spec, 0),
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
@@ -341,6 +343,7 @@ impl Model {
                 // In version 4, a recipient is unknown only if it is so before the including block.
                 let has_current_recipients = chunk.header.version.has_unknown_recipients();
                 self.has_key_generations = chunk.header.version.has(Feature::KeyGenerations);
+                self.has_guaranteed_holds = chunk.header.version.has(Feature::GuaranteedHolds);
                 self.has_records = chunk.header.version.has(Feature::AccountRecords);
                 let expected = self.execute_transaction(
                     &signed.transaction,

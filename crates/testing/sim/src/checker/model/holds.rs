@@ -1,5 +1,6 @@
 //! The model's rules of holds. It shares none with the runtime.
 
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     AccountId, ChunkHeader, DeclineReason, Height, Hold, Leg, OpenHold, Operation, Outcome,
     ReplayKey, Settlement, ShardId, SignedTransaction, Transaction,
@@ -81,6 +82,21 @@ impl Model {
         }
     }
 
+    /// No simulated workload reaches these limits, which the runtime's tests cover.
+    fn is_within_hold_limits(&self, from: AccountId, terms: &Hold) -> bool {
+        let (max_count, max_bytes) = match self.iter_open_holds(self.spec.get_shard(from)).count() {
+            ..32_768 => (256, 32_768),
+            32_768..65_536 => (16, 32_768),
+            _ if self.has_guaranteed_holds => (16, 2048),
+            _ => return false,
+        };
+        let holds = self.find_authority(from).map_or(&[][..], |authority| &authority.holds[..]);
+        let byte_count = holds.iter().map(count_encoded_bytes).sum::<usize>();
+        holds.len() < max_count
+            && byte_count + count_encoded_bytes(terms)
+                <= max_bytes.min(self.spec.parameters().max_witness_bytes as usize / 8)
+    }
+
     pub(super) fn execute_hold(
         &mut self,
         transaction: &Transaction,
@@ -101,7 +117,9 @@ impl Model {
         if let Some(decline) = self.find_leg_decline(transaction, parent_height) {
             return decline;
         }
-        // No simulated workload reaches the limits of open holds, which the runtime's tests cover.
+        if !self.is_within_hold_limits(transaction.from, terms) {
+            return Outcome::Declined(DeclineReason::TooManyHolds);
+        }
         for &Leg { from, currency, amount, .. } in terms.legs.iter() {
             self.get_account_mut(from).balances[currency.as_index()] -= amount.0;
             *self.get_authority_mut(from).held.entry(currency).or_default() += amount.0;
