@@ -9,7 +9,7 @@
 //!
 //! A report covers only its sender's retention window. While the retired validator's own window has a
 //! height from before its removal, one of the confirming validators must therefore [keep](keeps_copy)
-//! as much. A retired validator that does not state its retention is assumed to have theirs.
+//! as much. A retired validator that does not state its retention may keep everything.
 //!
 //! A retired validator that never answers may be gone, or may be offline with the only copy. It is not
 //! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
@@ -36,8 +36,6 @@ const UPDATES_PER_REQUEST: u32 = 4;
 const REQUESTS_PER_REFRESH: u32 = 8;
 /// Number of updates that wait for a retired validator's handover before it can be restricted.
 const MIN_UPDATES_BEFORE_RESTRICTION: u32 = 300;
-/// Number of updates that wait for a retired validator to state its retention.
-const MIN_UPDATES_WITHOUT_RETENTION: u32 = 32;
 
 /// What a node has of the blocks or of one shard, within its retention window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,16 +145,9 @@ impl Handover {
         confirming: &[ValidatorId],
     ) -> bool {
         let mut block_counts = confirming.iter().filter_map(|id| self.retention_blocks.get(id));
-        match self.retention_blocks.get(&retired) {
-            Some(&copy_blocks) => {
-                head.height().saturating_sub(copy_blocks) > head.find_retirement_height(retired)
-                    || block_counts.any(|&block_count| keeps_copy(block_count, copy_blocks))
-            }
-            None => {
-                self.wait_counts.get(&retired) >= Some(&MIN_UPDATES_WITHOUT_RETENTION)
-                    || block_counts.any(|&block_count| keeps_copy(block_count, u64::MAX))
-            }
-        }
+        let copy_blocks = self.retention_blocks.get(&retired).copied().unwrap_or(u64::MAX);
+        head.height().saturating_sub(copy_blocks) > head.find_retirement_height(retired)
+            || block_counts.any(|&block_count| keeps_copy(block_count, copy_blocks))
     }
 
     /// `lacks_history` is whether this node's backfill has anything to request.
