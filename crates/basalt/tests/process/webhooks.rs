@@ -158,6 +158,40 @@ async fn after_a_fork_needs_its_height_and_delivers_the_kept_events_under_new_id
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn delivers_a_revived_block_under_a_new_id() {
+    let options =
+        NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let receiver = WebhookReceiver::start(&network.workspace).await;
+    let shared_height = network.ledger.wait_for_blocks(1).await;
+    let to_height = network.ledger.send_transfer(0, 1, 1).await.credit_height.unwrap();
+    export_backup(&network, "backup");
+    let arguments = format!("--account 1 --from-height 1 --to-height {to_height}");
+    let command = format!("{} {NETWORK} {arguments}", receiver.format_command());
+    network.workspace.run_command(&command);
+    let undo = format!("--undo-above {shared_height}");
+    for (name, option) in [("a", format!("--height {shared_height}")), ("b", String::new())] {
+        network.stop_all_nodes().await;
+        let (workspace, homes) = (&network.workspace, crate::network_restore::list_homes(&network));
+        workspace.run_command(&format!("recovery propose --dir backup --output {name} {option}"));
+        for step in ["approve", "join --dir backup"] {
+            for home in &homes {
+                workspace.run_command(&format!("recovery {step} {name} --home {home} {undo}"));
+            }
+        }
+        workspace.run_command(&format!("recovery accept {name} {NETWORK} {undo}"));
+        accept_restart(&mut network, name);
+        network.start_nodes(0..4).await;
+        network.workspace.run_command(&command);
+    }
+    network.workspace.run_command(&command);
+    // The receiver drops each message whose id it has seen.
+    let messages = receiver.list_messages();
+    let heights = Vec::from_iter(messages.iter().map(|message| &message["data"]["height"]));
+    assert_eq!(heights, [to_height.0, shared_height.0, shared_height.0, to_height.0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn waits_through_an_outage_and_fails_at_pruned_history_without_moving_its_cursor() {
     let options =
         NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };

@@ -11,6 +11,8 @@ use basalt_types::{AccountId, ChainSpec, Hash, Height};
 use serde::{Deserialize, Serialize};
 
 const CURSOR_VERSION: u16 = 1;
+/// The version of a cursor with [`RevivedRange`]s, which older relays would ignore.
+const REVIVED_CURSOR_VERSION: u16 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Cursor {
@@ -20,6 +22,17 @@ struct Cursor {
     restarts: Vec<KnownRestart>,
     /// The receiver has acknowledged every message below this height.
     next_height: Height,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    revived: Vec<RevivedRange>,
+}
+
+/// Heights that a restart has brought back. The receiver may have seen their usual ids, and then undone them.
+#[derive(Serialize, Deserialize)]
+struct RevivedRange {
+    /// The id of that restart.
+    id: Hash,
+    first_height: Height,
+    last_height: Height,
 }
 
 /// A cursor says nothing about the events of another feed.
@@ -62,12 +75,15 @@ impl CursorFile {
         let restart_ids = spec.restarts().list_ids().into_iter();
         let restarts = Vec::from_iter(restart_ids.map(|(id, height)| KnownRestart { id, height }));
         let is_new = !path.try_exists().with_path(&path)?;
+        let mut revived = Vec::new();
         let (next_height, restart_height) = if is_new {
             let context = || format!("{name} does not exist; a new cursor needs --from-height");
             (from_height.with_context(context)?, None)
         } else {
             let stored: Cursor = read_json(&path)?;
-            check_version(&path, stored.version, CURSOR_VERSION)?;
+            if stored.version != CURSOR_VERSION {
+                check_version(&path, stored.version, REVIVED_CURSOR_VERSION)?;
+            }
             ensure!(
                 stored.feed == feed,
                 "{name} belongs to the feed {}; use the same network, --shards and --account, or \
@@ -76,9 +92,25 @@ impl CursorFile {
             );
             let kept_height = find_restart_height(&stored, spec, fork_height)?;
             let next_height = kept_height.map_or(stored.next_height, Height::next);
+            revived = stored.revived;
+            if let Some(kept_height) = kept_height {
+                for range in &mut revived {
+                    range.last_height = range.last_height.min(kept_height);
+                }
+                if !restarts.starts_with(&stored.restarts) {
+                    let (id, last_height) = (*spec.incarnation_id(), spec.get_restart_height());
+                    revived.push(RevivedRange {
+                        id,
+                        first_height: kept_height.next(),
+                        last_height,
+                    });
+                }
+                revived.retain(|range| range.first_height <= range.last_height);
+            }
             (next_height.min(stored.next_height), kept_height)
         };
-        let cursor = Cursor { version: CURSOR_VERSION, feed, restarts, next_height };
+        let version = if revived.is_empty() { CURSOR_VERSION } else { REVIVED_CURSOR_VERSION };
+        let cursor = Cursor { version, feed, restarts, next_height, revived };
         // A first block that is only partly delivered may be undone by a restart too.
         if is_new {
             write_json(&path, &cursor)?;
@@ -94,6 +126,12 @@ impl CursorFile {
     /// before [`Self::store_height`] records it as known.
     pub fn get_restart_height(&self) -> Option<Height> {
         self.restart_height
+    }
+
+    /// Returns the id of the restart that has revived `height` for this receiver.
+    pub fn find_reviving_id(&self, height: Height) -> Option<Hash> {
+        let mut ranges = self.cursor.revived.iter();
+        ranges.find(|one| (one.first_height..=one.last_height).contains(&height)).map(|one| one.id)
     }
 
     /// Atomically replaces and syncs the file.

@@ -1,4 +1,4 @@
-//! The ids and bodies of messages. Both depend only on the chain, so they survive a restart of the relay.
+//! The ids and bodies of messages. Both depend only on the chain and the cursor, so they survive a restart of the relay.
 
 use basalt_api::LedgerEvent;
 use basalt_types::{ChainSpec, Hash, Height};
@@ -19,15 +19,12 @@ pub struct Message {
 impl Message {
     /// Splits `events`, which are all events of one account in one block, into messages.
     pub fn from_account_events(
-        spec: &ChainSpec,
+        branch_id: &Hash,
         events: &[LedgerEvent],
     ) -> impl Iterator<Item = Self> {
         events.chunks(MAX_MESSAGE_EVENTS).enumerate().flat_map(|(part_index, events)| {
             let LedgerEvent { account, height, .. } = events[0];
-            let id = format_id(
-                &find_branch_id(spec, height),
-                &format!("{height}_{account}_{part_index}"),
-            );
+            let id = format_id(branch_id, &format!("{height}_{account}_{part_index}"));
             Self::divide_events(id, events)
         })
     }
@@ -63,7 +60,7 @@ impl Message {
 
 /// Returns an id that differs between all blocks of `height`: that of its incarnation, or of the last later
 /// restart that has ended a fork, whose branches have one incarnation.
-fn find_branch_id(spec: &ChainSpec, height: Height) -> Hash {
+pub fn find_branch_id(spec: &ChainSpec, height: Height) -> Hash {
     let mut restarts = spec.restarts().iter().map(|signed| signed.restart);
     let fork_end = restarts.rfind(|restart| restart.follows_fork && restart.height >= height);
     fork_end.map_or(*spec.get_signing_domain(height).incarnation_id(), |one| one.compute_id())

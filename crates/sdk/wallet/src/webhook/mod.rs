@@ -16,7 +16,7 @@ use std::{fs, path::PathBuf, pin::pin, process::ExitCode};
 use anyhow::Context;
 use basalt_api::ErrorCode;
 use basalt_client::{AccessToken, BlockEvents, ClientError, FeedQuery, TransportOptions};
-use basalt_types::Height;
+use basalt_types::{Hash, Height};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -155,7 +155,9 @@ impl Relay {
         let mut epochs_deadline = Instant::now();
         while let Some(block) = blocks.try_next().await? {
             let next_height = block.height.next();
-            self.deliver_block(block).await;
+            let branch_id = (cursor.find_reviving_id(block.height))
+                .unwrap_or_else(|| message::find_branch_id(spec, block.height));
+            self.deliver_block(block, &branch_id).await;
             cursor.store_height(next_height)?;
             self.reload_token();
             if Instant::now() >= epochs_deadline {
@@ -167,13 +169,13 @@ impl Relay {
     }
 
     /// Delivers the messages of each account sequentially, and different accounts concurrently.
-    async fn deliver_block(&self, mut block: BlockEvents) {
+    async fn deliver_block(&self, mut block: BlockEvents, branch_id: &Hash) {
         // The sort is stable, so each account keeps its order of execution.
         block.events.sort_by_cached_key(|event| event.account);
         let accounts = block.events.chunk_by(|first, second| first.account == second.account);
         stream::iter(accounts)
             .for_each_concurrent(usize::from(self.arguments.concurrency), async |events| {
-                for message in Message::from_account_events(self.wallet.spec(), events) {
+                for message in Message::from_account_events(branch_id, events) {
                     self.receiver.deliver_message(message).await;
                 }
             })
