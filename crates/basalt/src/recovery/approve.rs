@@ -9,7 +9,8 @@ use basalt_files::{
     write_json,
 };
 use basalt_protocol::identify_restarts;
-use basalt_types::{BlsSecretKey, ChainSpec, Height, RestartList, ValidatorSet};
+use basalt_store::Store;
+use basalt_types::{BlsSecretKey, ChainSpec, Height, Restart, RestartList, ValidatorSet};
 use clap::Args;
 
 use super::undone_operations::report_undone_operations;
@@ -73,7 +74,7 @@ pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
     for (home, key) in approvers {
         // Copies of a file with this signature may have been merged into a quorum.
         if !may_have_run && !file.approvals.has_signature(&key.get_public_key()) {
-            // The home may be a read-only copy of the keys.
+            // The home may be a copy of the keys.
             if let Err(error) = unused_approval::write_marker(&home, &restart) {
                 eprintln!("warning: {error}; `join` then needs the validator's intact data/");
             }
@@ -103,6 +104,12 @@ fn find_consensus_key(home: &Home, validators: &ValidatorSet) -> Result<BlsSecre
             validators.epoch()
         )
     })
+}
+
+/// Returns whether `store` has the block of `restart`, or `None` if it has no readable block at that height.
+pub(super) fn compare_block(store: &Store, restart: &Restart) -> Option<bool> {
+    let stored = store.blocks().get(&restart.height).ok()??;
+    Some(stored.block.header.compute_hash() == restart.block_hash)
 }
 
 /// Compares the restart in `file` with what the home knows, and prints which of its blocks would be undone.
@@ -144,15 +151,22 @@ fn check_home(
     if height < restart.height {
         print_line!("{name} shares only the blocks through {height} with the restart's branch");
     }
-    let Some(store) = store else { return Ok(()) };
-    let has_other_block = height == restart.height
-        && (store.blocks().get(&height).ok().flatten())
-            .is_some_and(|stored| stored.block.header.compute_hash() != restart.block_hash);
+    let has_block = store.as_ref().and_then(|store| compare_block(store, &restart));
+    let has_other_block = height == restart.height && has_block == Some(false);
+    let has_conflict = store.as_ref().map_or(Ok(false), Store::has_conflicting_commits);
     ensure!(
-        restart.follows_fork || !(has_other_block || store.has_conflicting_commits()?),
+        restart.follows_fork || !(has_other_block || has_conflict?),
         "it has seen a fork, whose losing blocks would still verify; propose a new restart with --after-fork"
     );
-    if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
+    // Without the block, the home cannot tell the branches of a known fork apart.
+    let is_doubtful = has_block.is_none() && spec.precedes_fork_end(restart.height);
+    for known in [spec.restarts(), known] {
+        file.check_kept_block(known, has_other_block || is_doubtful, undo_above)?;
+    }
+    let Some(store) = store else { return Ok(()) };
+    if restart.follows_fork && has_block != Some(true) {
+        print_line!("{name} may have blocks of the losing branch. `join` lists their operations");
+    } else if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
         print_line!("{name} has blocks through {last_height}, which the backup lacks");
         report_undone_operations(home, spec, &restart, height);
     }

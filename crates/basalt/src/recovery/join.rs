@@ -25,7 +25,8 @@ use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::{ChainSpec, Hash, Height, ShardId, ValidatorId};
 use clap::Args;
 
-use super::undone_operations::report_undone_operations;
+use super::approve::compare_block;
+use super::undone_operations::{find_fork_height, report_undone_operations};
 use super::{ApprovedRestart, unused_approval};
 use crate::{home_setup::open_read_only_store, opening_copy::RestartCopies, output::print_line};
 
@@ -151,6 +152,10 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
     let old_restarts = old_store.as_ref().and_then(|store| {
         identify_restarts(&spec, store).or_else(|_| identify_restarts(&known, store)).ok()
     });
+    let has_block = old_store.as_ref().and_then(|store| compare_block(store, &file.restart));
+    for list in [known.restarts()].into_iter().chain(&old_restarts) {
+        file.check_kept_block(list, has_block == Some(false), arguments.restart.undo.undo_above)?;
+    }
     let has_old_votes = old_restarts.is_some()
         && old_store.as_ref().is_some_and(|store| matches!(read_vote_height(store), Ok(Some(_))));
     let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
@@ -199,7 +204,10 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         rename_synced(&directories.partial, &directories.complete)?;
     }
 
-    if let Some(height) = shared_height {
+    if let Some(mut height) = shared_height {
+        if spec.precedes_fork_end(height) {
+            height = find_fork_height(&directories.data, &directories.complete, &spec, height);
+        }
         report_undone_operations(&home, &spec, &file.restart, height);
     }
 

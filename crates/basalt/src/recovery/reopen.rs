@@ -16,11 +16,11 @@ use basalt_client::{
 use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
 use basalt_runtime::LOCK_LEAF_INDEX;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey,
-    ShardId,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, Restart,
+    SecretKey, ShardId,
 };
 use clap::Args;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{StreamExt, future::join_all, stream};
 
 use super::replaced_data::ReplacedData;
 use crate::output::print_line;
@@ -78,14 +78,28 @@ fn read_owners(path: &Path, allows_numbers: bool) -> Result<Owners> {
     Ok(owners)
 }
 
+/// Returns the restarts since `lock_height`, at which the openings last resumed, and the last one.
+fn list_pending_restarts(spec: &ChainSpec, lock_height: Height) -> Vec<&Restart> {
+    let first_height = lock_height.min(spec.get_restart_height());
+    let restarts = spec.restarts().iter().map(|signed| &signed.restart);
+    restarts.filter(|restart| restart.height >= first_height).collect()
+}
+
 /// Returns how many further numbers each shard reserves if `replaced` is the only evidence. Fails unless that
-/// covers each restart since `lock_height`, at which the openings last resumed, and the last one.
-fn compute_margin(spec: &ChainSpec, lock_height: Height, replaced: &[ReplacedData]) -> Result<u64> {
-    let (first_height, mut max_unseen_ms) = (lock_height.min(spec.get_restart_height()), 0);
-    let restarts = spec.restarts().iter().map(|signed| signed.restart);
-    for restart in restarts.filter(|restart| restart.height >= first_height) {
+/// covers each of `pending`, and each restart of its own that the chain has replaced, perhaps before its `reopen`.
+fn compute_margin(
+    spec: &ChainSpec,
+    pending: &[&Restart],
+    replaced: &[ReplacedData],
+) -> Result<u64> {
+    let mut required = Vec::from_iter(pending.iter().map(|&restart| (spec.restarts(), restart)));
+    for list in replaced.iter().filter_map(|data| data.restarts.as_ref()) {
+        required.extend(list.iter_difference(spec.restarts()).map(|restart| (list, restart)));
+    }
+    let mut max_unseen_ms = 0;
+    for (list, restart) in required {
         let (height, covering) =
-            (restart.height, replaced.iter().filter(|data| data.covered_restart == Some(restart)));
+            (restart.height, replaced.iter().filter(|data| data.covers_restart(list, restart)));
         let timestamp_ms = covering.map(|data| data.timestamp_ms).max().with_context(|| {
             format!(
                 "--replaced-data ends below block {height} of the branch that the restart at this height \
@@ -141,26 +155,63 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
     let client = Client::new(spec.clone(), urls, ClientOptions::default())?;
     let registrar =
         Registrar { client, secret_keys: seeds.iter().map(KeySeed::to_secret_key).collect() };
+    let mut errors = Vec::new();
+    let plans = spec.iter_shards().map(|shard| registrar.plan_shard(shard));
+    let mut available = Vec::new();
+    for (shard, result) in spec.iter_shards().zip(join_all(plans).await) {
+        match result {
+            Ok(plan) => available.push(plan),
+            Err(error @ ClientError::Unavailable { .. }) => {
+                errors.push(format!("shard {shard} is unavailable: {error}"));
+            }
+            Err(error) => bail!(error),
+        }
+    }
+    let shards = Vec::from_iter(available.iter().map(|plan| plan.shard));
+    let lock_height = available.iter().map(|plan| plan.lock_height).min();
+    let pending = list_pending_restarts(&spec, lock_height.with_context(|| errors.join("; "))?);
     let margin = match (issued.reserve, &issued.accounts) {
-        (None, None) => compute_margin(&spec, registrar.read_lock_height().await?, &replaced)?,
+        (None, None) => compute_margin(&spec, &pending, &replaced)?,
         (reserve, _) => reserve.unwrap_or_default(),
     };
-    let plans = spec
-        .iter_shards()
-        .zip(account_counts)
-        .map(|(shard, count)| registrar.plan_shard(shard, count, margin));
-    let plans = try_join_all(plans).await?;
-    let reserved_count: u64 =
-        try_join_all(plans.into_iter().map(|plan| registrar.resume_shard(plan)))
-            .await?
-            .into_iter()
-            .sum();
-    print_line!("Reserved {reserved_count} account numbers. Openings have resumed on all shards");
+    let follows_fork = pending.iter().any(|restart| restart.follows_fork);
+    let mut losing = Vec::new();
+    for data in replaced.iter().filter(|_| follows_fork) {
+        match data.has_lost_fork(&registrar.client).await {
+            Ok(has_lost) => losing.extend(has_lost.then_some(data)),
+            Err(error) => errors.push(describe_comparison_error(data, &error)),
+        }
+    }
+    let may_resume = !follows_fork || !losing.is_empty() || issued.reserve.is_some();
+    if !may_resume && available.iter().any(|plan| plan.is_suspended) {
+        errors.push(
+            "openings stay suspended, because no --replaced-data has the fork's losing branch; name the data \
+             of a node that followed it, or add --reserve, which is 0 if it issued no other number"
+                .into(),
+        );
+    }
+    for plan in &mut available {
+        plan.raise_account_count(account_counts[plan.shard.as_index()], margin)?;
+    }
+    let results = available.into_iter().map(|plan| registrar.resume_shard(plan, may_resume));
+    let mut reserved_count = 0;
+    for (shard, result) in shards.iter().zip(join_all(results).await) {
+        match result {
+            Ok(count) => reserved_count += count,
+            Err(error) => errors.push(format!("cannot resume shard {shard}: {error:#}")),
+        }
+    }
+    let state = if errors.is_empty() { ". Openings have resumed on all shards" } else { "" };
+    print_line!("Reserved {reserved_count} account numbers{state}");
 
     let mut conflict_count = 0;
-    for data in replaced.iter().filter(|_| restart.follows_fork) {
-        conflict_count += registrar.report_conflicts(data, &owners).await?;
+    for data in losing {
+        match registrar.report_conflicts(data, &owners, &shards).await {
+            Ok(count) => conflict_count += count,
+            Err(error) => errors.push(describe_comparison_error(data, &error)),
+        }
     }
+    errors.iter().for_each(|error| eprintln!("error: {error}"));
     let owned =
         Vec::from_iter(owners.into_iter().filter_map(|(account, key)| Some((account, key?))));
     let mut height = registrar.client.get_head_height().await?;
@@ -170,7 +221,8 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
             height = registrar.client.wait_for_height(height.next()).await?;
         }
     }
-    let rotations = stream::iter(&owned).map(async |&(account, key)| {
+    let reachable = owned.iter().filter(|(account, _)| shards.contains(&spec.get_shard(*account)));
+    let rotations = stream::iter(reachable).map(async |&(account, key)| {
         let result = registrar.return_account(account, key).await;
         result.inspect_err(|error| eprintln!("error: cannot return account {account}: {error:#}"))
     });
@@ -183,7 +235,13 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         listed_count - returned_count
     );
     ensure!(conflict_count == 0, "both branches of the fork have issued the accounts named above");
+    ensure!(errors.is_empty(), "repeat the command once the errors above are resolved");
     Ok(())
+}
+
+fn describe_comparison_error(data: &ReplacedData, error: &anyhow::Error) -> String {
+    let name = data.directory.display();
+    format!("cannot tell which accounts both {name} and the kept branch have issued: {error:#}")
 }
 
 struct Registrar {
@@ -198,6 +256,23 @@ struct ShardPlan {
     is_suspended: bool,
     /// The number of accounts that the shard must have.
     account_count: u64,
+    /// The height at which its openings last resumed, or 0.
+    lock_height: Height,
+}
+
+impl ShardPlan {
+    /// Includes `issued_count` accounts, and `margin` more if the openings are suspended.
+    fn raise_account_count(&mut self, issued_count: u64, margin: u64) -> Result<()> {
+        let margin = if self.is_suspended { margin } else { 0 };
+        let added_count = issued_count.saturating_sub(self.account_count).saturating_add(margin);
+        ensure!(
+            added_count <= MAX_RESERVED_ACCOUNTS,
+            "shard {} would get {added_count} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
+            self.shard
+        );
+        self.account_count += added_count;
+        Ok(())
+    }
 }
 
 /// An opening that a repeat does not know of can only reserve one more number.
@@ -214,26 +289,17 @@ impl BatchJournal for NoJournal {
 }
 
 impl Registrar {
-    /// Returns the lowest height at which the openings of a shard last resumed, or 0.
-    async fn read_lock_height(&self) -> Result<Height> {
-        let spec = self.client.spec();
-        let read_height = async |shard| {
-            let account = self.client.get_account(spec.get_registrar_account(shard)).await?;
-            let proof = account.and_then(|account| account.proof);
-            anyhow::Ok(proof.map_or(Height(0), |proof| proof.account.0.authority.last_lock_height))
-        };
-        Ok(try_join_all(spec.iter_shards().map(read_height))
-            .await?
-            .into_iter()
-            .min()
-            .unwrap_or_default())
-    }
-
-    /// Names each account without a listed owner that the losing branch in `data` has issued, and that is not
+    /// Names each account of `shards` without a listed owner that the losing branch in `data` has issued, and that is not
     /// reserved. Returns their number.
-    async fn report_conflicts(&self, data: &ReplacedData, owners: &Owners) -> Result<usize> {
+    async fn report_conflicts(
+        &self,
+        data: &ReplacedData,
+        owners: &Owners,
+        shards: &[ShardId],
+    ) -> Result<usize> {
         let (mut conflict_count, shard_count) = (0, self.client.spec().shard_count());
-        for (shard, indexes) in data.list_forked_indexes(&self.client).await? {
+        let forked = data.list_forked_indexes(&self.client).await?;
+        for (shard, indexes) in forked.into_iter().filter(|(shard, _)| shards.contains(shard)) {
             let accounts =
                 indexes.map(|index| AccountId::from_leaf_index(shard, index as u32, shard_count));
             for account in accounts.filter(|account| !matches!(owners.get(account), Some(Some(_))))
@@ -251,13 +317,8 @@ impl Registrar {
         Ok(conflict_count)
     }
 
-    /// Checks the key and the size of the task. It sends nothing.
-    async fn plan_shard(
-        &self,
-        shard: ShardId,
-        issued_count: u64,
-        margin: u64,
-    ) -> Result<ShardPlan> {
+    /// Checks the key, and reads the state of `shard`. It sends nothing.
+    async fn plan_shard(&self, shard: ShardId) -> Result<ShardPlan, ClientError> {
         let (client, account) = (&self.client, self.client.spec().get_registrar_account(shard));
         let own_key = ProvenKey::from_secret_key(&self.secret_keys[0]);
         let signers = self.secret_keys.iter().map(|key| Arc::new(key.clone()) as Arc<dyn Signer>);
@@ -265,20 +326,16 @@ impl Registrar {
             client.create_sender(account, signers.collect()).await?.with_new_keys([own_key]);
         client.get_sender_account(&sender).await?;
         let is_suspended = client.has_suspended_openings(account).await?;
-        let current_count = u64::from(client.get_account_count(shard).await?);
-        let account_count =
-            issued_count.max(current_count).saturating_add(if is_suspended { margin } else { 0 });
-        ensure!(
-            account_count - current_count <= MAX_RESERVED_ACCOUNTS,
-            "shard {shard} would get {} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
-            account_count - current_count
-        );
-        Ok(ShardPlan { shard, sender, is_suspended, account_count })
+        let account_count = client.get_account_count(shard).await?.into();
+        let proof = client.get_account(account).await?.and_then(|account| account.proof);
+        let lock_height =
+            proof.map_or(Height(0), |proof| proof.account.0.authority.last_lock_height);
+        Ok(ShardPlan { shard, sender, is_suspended, account_count, lock_height })
     }
 
-    /// Returns the number of accounts that it has opened.
-    async fn resume_shard(&self, plan: ShardPlan) -> Result<u64> {
-        let (client, ShardPlan { shard, sender, is_suspended, account_count }) =
+    /// Returns the number of accounts that it has opened. Without `may_resume`, a suspension stays.
+    async fn resume_shard(&self, plan: ShardPlan, may_resume: bool) -> Result<u64> {
+        let (client, ShardPlan { shard, sender, is_suspended, account_count, .. }) =
             (&self.client, plan);
         let count_missing = async || {
             Ok::<_, ClientError>(
@@ -298,7 +355,7 @@ impl Registrar {
             count_missing().await? == 0,
             "shard {shard} has not opened every number; repeat the command"
         );
-        if is_suspended {
+        if is_suspended && may_resume {
             let to =
                 AccountId::from_leaf_index(shard, LOCK_LEAF_INDEX, client.spec().shard_count());
             let lock = Operation::Transfer {

@@ -1,9 +1,11 @@
 //! What the old data directories of nodes show about the account numbers that undone blocks have issued.
 
 use std::ops::Range;
-use std::{path::Path, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use basalt_api::ErrorCode;
 use basalt_client::Client;
 use basalt_protocol::{
     NON_VOTING_BLOCK_COUNT, identify_restarts, load_epochs, load_head, read_last_block,
@@ -17,13 +19,14 @@ use crate::{home_setup::open_read_only_store, output::print_line};
 
 /// The data directory of a node from before a restart.
 pub struct ReplacedData {
+    pub directory: PathBuf,
     store: Store,
     /// The height of the restart that has ended its incarnation, or 0 if that is unknown.
     restart_height: Height,
     /// For each shard, the highest number of accounts that the data shows.
     pub account_counts: Vec<u64>,
-    /// The restart that has ended the data's incarnation, if the data reaches its height and shows every shard.
-    pub covered_restart: Option<Restart>,
+    /// The restarts that lead to the data's incarnation, if they are known and the data shows every shard.
+    pub restarts: Option<RestartList>,
     /// The time of the last block.
     pub timestamp_ms: u64,
 }
@@ -52,39 +55,58 @@ impl ReplacedData {
             counts.map(|(one, later)| later.unwrap_or(one.account_count.into())).collect();
         let restart_height =
             restarts.as_ref().and_then(|list| list.find_divergence_height(spec.restarts()));
-        let covered_restart = (restarts.filter(|_| is_complete))
-            .and_then(|restarts| find_covered_restart(directory, &store, &restarts, spec));
         let timestamp_ms =
             read_last_block(&store)?.map_or(0, |last| last.block.header.timestamp_ms);
         Ok(Self {
+            directory: directory.to_owned(),
             store,
             restart_height: restart_height.unwrap_or_default(),
             account_counts,
-            covered_restart,
+            restarts: restarts.filter(|_| is_complete),
             timestamp_ms,
         })
     }
 
-    /// Returns the leaf indexes of each shard that the data's branch has issued, if it has lost a fork below the
-    /// last restart. The kept branch may have issued them too.
+    /// Returns whether the data's node has run until `restart`, which `list` has.
+    pub fn covers_restart(&self, list: &RestartList, restart: &Restart) -> bool {
+        let find = |own| find_covered_restart(&self.directory, &self.store, own, list);
+        self.restarts.as_ref().and_then(find) == Some(*restart)
+    }
+
+    /// Returns whether the chain has the data's block at `height`, or `None` if no node retains that height.
+    async fn compare_block(&self, client: &Client, height: Height) -> Result<Option<bool>> {
+        let header = match client.get_block(height).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => return Ok(None),
+            result => result?.header.clone(),
+        };
+        let stored = self.store.blocks().get(&height)?;
+        Ok(Some(
+            header == stored.with_context(|| format!("block {height} is corrupt"))?.block.header,
+        ))
+    }
+
+    /// Returns whether the data's branch has lost a fork at or below the height of its restart.
+    pub async fn has_lost_fork(&self, client: &Client) -> Result<bool> {
+        let mut heights = self.store.blocks().iter_keys_descending(Height(0)..=self.restart_height);
+        let Some(height) = heights.next() else { return Ok(false) };
+        let is_shared = self.compare_block(client, height).await?;
+        Ok(!is_shared.with_context(|| format!("no node retains block {height}"))?)
+    }
+
+    /// Returns the leaf indexes of each shard that the data's branch, which has lost a fork, has issued since
+    /// that fork. The kept branch may have issued them too.
     pub async fn list_forked_indexes(&self, client: &Client) -> Result<Vec<(ShardId, Range<u64>)>> {
-        let (spec, blocks) = (client.spec(), self.store.blocks());
-        let heights = blocks.list_keys(..=self.restart_height);
-        let (mut shared_count, mut end) = (0, heights.len());
+        let spec = client.spec();
+        let heights = self.store.blocks().list_keys(..=self.restart_height);
+        let (mut shared_count, mut end, mut is_confirmed) = (0, heights.len(), true);
         while shared_count < end {
             let index = shared_count.midpoint(end);
-            let height = heights[index];
-            let stored =
-                blocks.get(&height)?.with_context(|| format!("old block {height} is corrupt"))?;
-            if client.get_block(height).await?.header == stored.block.header {
-                shared_count = index + 1;
-            } else {
-                end = index;
+            match self.compare_block(client, heights[index]).await? {
+                Some(false) => end = index,
+                result => (shared_count, is_confirmed) = (index + 1, result.is_some()),
             }
         }
-        if shared_count == heights.len() {
-            return Ok(Vec::new());
-        }
+        ensure!(is_confirmed, "the fork precedes the blocks that the nodes retain");
         let shared_height = heights[..shared_count].last().copied().unwrap_or_default();
         let shared_counts = read_account_counts(&self.store, spec, Height(0)..shared_height)?;
         let list_indexes = |shard: ShardId| {
@@ -116,16 +138,16 @@ fn read_account_counts(
     Ok(counts)
 }
 
-/// Returns the restart that has ended the incarnation of `store`, which has `restarts`, if
+/// Returns the restart of `list` that has ended the incarnation of `store`, which has `restarts`, if
 /// the node of that data has run until then. Data says nothing about the blocks that a later restart undoes.
 fn find_covered_restart(
     directory: &Path,
     store: &Store,
     restarts: &RestartList,
-    spec: &ChainSpec,
+    list: &RestartList,
 ) -> Option<Restart> {
-    let restart = spec.restarts().iter_difference(restarts).next()?;
-    // Only its name shows that a restart which `spec` no longer has came between the two.
+    let restart = list.iter_difference(restarts).next()?;
+    // Only its name shows that a restart which `list` no longer has came between the two.
     let suffix = directory.extension().unwrap_or_default().to_string_lossy();
     if suffix.starts_with(REPLACED_STATE)
         && suffix != format_directory_suffix(REPLACED_STATE, &restart.compute_id())

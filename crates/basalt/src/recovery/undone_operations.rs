@@ -15,9 +15,33 @@ use basalt_types::{
 };
 
 use super::join::format_directory_suffix;
-use crate::output::print_line;
+use crate::{home_setup::open_read_only_store, output::print_line};
 
 const HEADER: &str = "height,operation,account,payment_id,hold_expires_at_ms";
+
+/// Returns the highest height through `max_height` at which the data directories `old` and `new` have the same
+/// block, or 0 if they show none.
+pub fn find_fork_height(old: &Path, new: &Path, spec: &ChainSpec, max_height: Height) -> Height {
+    let find_height = || {
+        let [old, new] = [old, new].map(|directory| open_read_only_store(directory, spec).ok());
+        let (old, new) = (old?, new?);
+        let read_hash = |store: &Store, height| {
+            Some(store.blocks().get(&height).ok()??.block.header.compute_hash())
+        };
+        let mut heights = old.blocks().iter_keys_descending(Height(0)..=max_height);
+        heights.find(|&height| {
+            read_hash(&new, height).is_some_and(|one| read_hash(&old, height) == Some(one))
+        })
+    };
+    find_height().unwrap_or_else(|| {
+        eprintln!(
+            "warning: {} shares no block with the backup, so the list of undone operations may \
+             include kept ones, and lack earlier ones",
+            old.display()
+        );
+        Height(0)
+    })
+}
 
 /// Writes the operations above `shared_height` in the data of `home` to a CSV file beside it. A restart
 /// must also be possible with an unreadable disk, so a failure is only a warning.

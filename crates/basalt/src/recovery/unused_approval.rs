@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use basalt_config::Home;
 use basalt_files::{WithPath, read_json, remove_synced};
 use basalt_types::{ChainSpec, Restart};
@@ -35,8 +35,14 @@ fn get_marker_path(home: &Home, restart: &Restart) -> PathBuf {
     home.path().join(format!("{FILE_NAME_PREFIX}{}.json", restart.compute_id()))
 }
 
-/// Records that no node can have run in the incarnation of `restart` yet.
+/// Records that no node can have run in the incarnation of `restart` yet. Fails in a mere copy of the keys, whose
+/// marker would stay unused while they vote in the node's own home.
 pub fn write_marker(home: &Home, restart: &Restart) -> Result<()> {
+    ensure!(
+        home.lock_path().exists() || home.data_directory().symlink_metadata().is_ok(),
+        "{} counts as a copy of the keys, because neither a node nor `basalt validator join` has run in it",
+        home.path().display()
+    );
     let path = get_marker_path(home, restart);
     let write_file = || {
         let file = File::create(&path)?;

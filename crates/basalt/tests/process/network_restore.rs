@@ -11,6 +11,7 @@ use crate::epochs::NETWORK;
 use crate::harness::{
     Ledger, Network, NetworkOptions, create_transfer, wait_for_value, wait_until,
 };
+use crate::restart_evidence::{list_paths, save_home};
 
 pub const FAST_BLOCKS: &str = "--block-interval-ms 250";
 
@@ -519,6 +520,7 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     };
     let contested_account = open_account(&network, "carol");
     let losing_account = open_account(&network, "alice");
+    network.workspace.run_command(&format!("account freeze 10 {NETWORK}"));
     export_backup(&network, "losing");
     let losing_height = network.ledger.wait_for_blocks(1).await;
     network.stop_all_nodes().await;
@@ -539,11 +541,28 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
         .workspace
         .assert_failure(&format!("recovery approve plain.json --home {home}"), "--after-fork");
     approve_restart(&network, "restart.json", "--dir winning --after-fork");
+    // The losing branch's freeze is below the restart's height.
+    let files = list_homes(&network).into_iter().enumerate().map(|(index, home)| {
+        let copy = format!("losing-home-{index}");
+        save_home(&network, &home, &copy);
+        copy_directory(&network, &format!("{home}/losing"), &format!("{copy}/data"));
+        network
+            .workspace
+            .run_command(&format!("recovery join restart.json --home {copy} --dir winning"));
+        list_paths(&network, &copy, "undone-")
+    });
+    let lists =
+        files.filter(|path| !path.is_empty()).map(|path| network.workspace.read_file(&path));
+    assert!(lists.collect::<String>().contains(",freeze,BP"));
     network.workspace.assert_failure(
         &format!("recovery join restart.json --home {home} --dir losing"),
         "losing branch",
     );
     join_validators(&network, "restart.json", "winning");
+    let workspace = &network.workspace;
+    workspace.run_command("recovery propose --dir losing --after-fork --output other.json");
+    workspace
+        .assert_failure(&format!("recovery approve other.json --home {home}"), "another branch");
     // A restart that replaces this one must also end the fork, which data/ no longer shows.
     for backup in ["winning", "longer"] {
         let propose = format!("recovery propose --dir {backup} --output {backup}.json");
@@ -556,6 +575,11 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     accept_restart(&mut network, "restart.json");
     network.workspace.assert_failure(&verify, "may be of the losing branch");
     network.start_nodes(list_validators(&network)).await;
+    let kept_data = list_paths(&network, &home, "data.before-");
+    network.workspace.assert_failure(
+        &format!("recovery reopen {NETWORK} --replaced-data {kept_data}"),
+        "openings stay suspended",
+    );
     network.workspace.assert_failure(
         &format!("recovery reopen {NETWORK} --replaced-data {home}/losing --reserve 0"),
         &format!("has issued account {} too", contested_account.trim()),

@@ -3,7 +3,7 @@
 use std::fs;
 
 use basalt_protocol::read_vote_height;
-use basalt_types::{Height, ShardId};
+use basalt_types::{AccountId, Height, ShardId};
 use serde_json::Value;
 
 use crate::epochs::NETWORK;
@@ -283,6 +283,18 @@ async fn a_shard_without_replicas_stalls_no_other_shard_after_a_restart() {
     })
     .await;
 
+    let (workspace, shard_count) = (&network.workspace, spec.shard_count());
+    let account = AccountId::from_leaf_index(
+        destination,
+        spec.genesis().shards[destination.as_index()].account_count,
+        shard_count,
+    );
+    let key = workspace.run_command("key generate owner.key");
+    workspace.write_file("issued.csv", format!("account,public_key\n{account},{key}"));
+    let reopen = format!("recovery reopen {NETWORK} --accounts issued.csv");
+    workspace.assert_failure(&reopen, &format!("shard {absent_shard} is unavailable"));
+    workspace.run_command(&format!("account close {account} --key owner.key {NETWORK}"));
+
     // No endorser has the chunks between the outdated backup and the restart.
     let is_replica = |index: usize| network.ledger.file.nodes[index].shards.contains(&absent_shard);
     let home =
@@ -331,4 +343,84 @@ async fn reopen_covers_the_numbers_that_the_blocks_of_the_old_data_lack() {
         .workspace
         .run_command(&format!("recovery reopen {NETWORK} --replaced-data {home}/data"));
     assert_ne!(open_account(&network, "mallory").0, account);
+}
+
+#[tokio::test]
+async fn an_approval_from_a_copy_of_the_keys_gives_that_copy_no_empty_vote_record() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    save_home(&network, &network.get_home(0), "spare");
+    let workspace = &network.workspace;
+    let lock_path = basalt_config::Home::new(workspace.resolve_path("spare")).lock_path();
+    fs::remove_file(lock_path).unwrap();
+    workspace.run_command("recovery propose --dir backup --output restart.json");
+    let homes = list_homes(&network)[1..].join(" ");
+    workspace.run_command(&format!("recovery approve restart.json --home spare {homes}"));
+    join_validators(&network, "restart.json", "backup");
+    assert!(has_vote_record(&network, &network.get_home(0)));
+    workspace.run_command("recovery join restart.json --home spare --dir backup");
+    assert!(!has_vote_record(&network, "spare"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn two_complete_homes_of_one_key_get_only_one_empty_vote_record() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    save_home(&network, &network.get_home(0), "spare");
+    let (workspace, homes) = (&network.workspace, list_homes(&network)[1..].join(" "));
+    workspace.run_command("recovery propose --dir backup --output restart.json");
+    workspace.run_command(&format!("recovery approve restart.json --home spare {homes}"));
+    join_validators(&network, "restart.json", "backup");
+    workspace.run_command("recovery join restart.json --home spare --dir backup");
+    let has_both =
+        has_vote_record(&network, "spare") && has_vote_record(&network, &network.get_home(0));
+    assert!(!has_both, "known issue: the key can sign twice");
+}
+
+#[tokio::test]
+async fn reopen_needs_evidence_of_a_restart_that_another_has_replaced() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "first");
+    copy_directory(&network, "first", "second");
+    let (account, _) = open_account(&network, "alice");
+    for backup in ["first", "second"] {
+        network.ledger.select_node(1).wait_for_blocks(3).await;
+        network.stop_all_nodes().await;
+        if backup == "first" {
+            delete_data(&network, &network.get_home(0));
+        }
+        restart_validators(&mut network, backup);
+        network.start_nodes(list_validators(&network)).await;
+    }
+    let [partial, complete] = [0, 1].map(|index| {
+        let old_data = list_paths(&network, &network.get_home(index), "data.before-");
+        format!("recovery reopen {NETWORK} --replaced-data {old_data}")
+    });
+    network.workspace.assert_failure(&partial, "no undone opening");
+    network.workspace.run_command(&complete);
+    assert_ne!(open_account(&network, "mallory").0, account);
+}
+
+#[tokio::test]
+async fn reopen_returns_an_account_after_a_fork_with_a_backup_that_lacks_the_history() {
+    let mut network = start_small_network("--block-interval-ms 100").await;
+    network.ledger.wait_for_height(Height(150)).await;
+    network
+        .workspace
+        .run_command(&format!("snapshot export {NETWORK} --dir backup --skip-history"));
+    let (account, key) = open_account(&network, "alice");
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", "--dir backup --after-fork");
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(list_validators(&network)).await;
+    network.workspace.write_file("issued.csv", format!("account,public_key\n{account},{key}\n"));
+    let old_data = list_paths(&network, &network.get_home(0), "data.before-");
+    let output = network.workspace.run_command(&format!(
+        "recovery reopen {NETWORK} --replaced-data {old_data} --accounts issued.csv --reserve 0"
+    ));
+    assert!(output.contains("1 of 1 listed"), "{output}");
 }

@@ -90,6 +90,11 @@ pub enum FileErrorKind {
     )]
     OlderBranch { height: Height, shared_height: Height },
     #[error(
+        "the restart's block {height} may be of another branch than the one that the restart at height \
+         {kept_height} has kept; use a backup of the kept branch, or pass --undo-above with a height below the fork"
+    )]
+    OtherBranch { height: Height, kept_height: Height },
+    #[error(
         "the file's restarts do not lead to incarnation {expected}; use the latest restart with \
          `basalt recovery join` for a home, or `basalt recovery accept` for a client or a bundle"
     )]

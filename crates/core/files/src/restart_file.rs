@@ -109,8 +109,29 @@ impl RestartFile {
             {
                 Err(FileErrorKind::OlderBranch { height, shared_height })
             }
-            _ => Ok(()),
+            _ => self.check_kept_block(known, false, undo_above),
         }
+    }
+
+    /// Fails without a lower `undo_above` if one of the restarts `known` has kept another block at the height
+    /// of this one. `has_other_block` states that for a higher restart, which has no hash of that height.
+    pub fn check_kept_block(
+        &self,
+        known: &RestartList,
+        has_other_block: bool,
+        undo_above: Option<Height>,
+    ) -> Result<(), FileErrorKind> {
+        let Restart { height, parent, block_hash, .. } = self.restart;
+        let mut restarts = known.iter().map(|signed| signed.restart);
+        let Some(kept) = restarts.find(|one| one.parent == parent && one.height >= height) else {
+            return Ok(());
+        };
+        let is_replaced =
+            if kept.height == height { kept.block_hash != block_hash } else { has_other_block };
+        if is_replaced && undo_above.is_none_or(|limit| limit >= height) {
+            return Err(FileErrorKind::OtherBranch { height, kept_height: kept.height });
+        }
+        Ok(())
     }
 
     /// Verifies the approvals, and returns `known` after the restart, which it may have already.
