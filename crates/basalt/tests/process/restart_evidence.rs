@@ -424,3 +424,27 @@ async fn reopen_returns_an_account_after_a_fork_with_a_backup_that_lacks_the_his
     ));
     assert!(output.contains("1 of 1 listed"), "{output}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_pause_after_a_restart_can_disable_the_replaced_key_of_a_treasury() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", "--dir backup --pause-blocks 1000");
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(list_validators(&network)).await;
+    let (workspace, treasury) =
+        (&network.workspace, network.ledger.spec.genesis().currencies[0].treasury);
+    workspace.run_command("key generate new.key");
+    let is_disabled =
+        [format!("freeze {treasury}"), format!("rotate-key {treasury} --new-key new.key")]
+            .iter()
+            .any(|action| {
+                let mut command =
+                    workspace.create_command(&format!("account {action} {NETWORK} --timeout 5"));
+                command.output().unwrap().status.success()
+            });
+    assert!(is_disabled, "known issue: its old key can pay when the pause ends");
+}

@@ -2,7 +2,7 @@
 
 use basalt_types::{
     AccountChange, AccountId, Amount, ChainSpec, CurrencyId, Feature, Height,
-    MAX_APPROVAL_LIFETIME_MS, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, PaymentId,
+    MAX_APPROVAL_LIFETIME_MS, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, Outcome, PaymentId,
     ProtocolVersion, PublicKey, ReplayKey, Sequence, Settlement, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -273,6 +273,23 @@ pub fn validate_sender_at_time(
             Ok(())
         }
         (result, _) => result,
+    }
+}
+
+/// Checks that a settlement which only [`validate_sender_at_time`] admits has no decline as its `outcome`. A key
+/// whose replacement the restart has undone could otherwise use payment ids by naming invented holds.
+#[inline]
+pub fn validate_outcome(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+    outcome: Outcome,
+    height: Height,
+) -> Result<(), TransactionError> {
+    match (outcome, &transaction.operation) {
+        (Outcome::Declined(_), Operation::Settle(_)) if spec.is_restricted(height) => {
+            validate_sender(spec, transaction, height)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -8,7 +8,7 @@ mod releases;
 
 use std::sync::Arc;
 
-use basalt_ledger::{apply_posting, use_replay_key, validate_sender_status};
+use basalt_ledger::{apply_posting, use_replay_key, validate_outcome, validate_sender_status};
 use basalt_types::{
     BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
     Transaction,
@@ -401,6 +401,7 @@ impl<'a> Selector<'a> {
             .validate_replay_key(transaction.replay_key, height, parameters.max_expiry_blocks)
             .ok()?;
         let outcome = transaction.decide_outcome(&self.draft);
+        validate_outcome(spec, transaction, outcome, self.input.height).ok()?;
         if let Some(reason) = outcome.get_decline_reason()
             && self.is_decline_deferred(transaction, reason)
         {

@@ -10,8 +10,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_ledger::{
     AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, HoldList, LedgerView,
     RecordError, apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
-    validate_feature, validate_hold_lifetime, validate_release, validate_sender_at_time,
-    validate_sender_status, validate_sequence_time, visit_signature_claims,
+    validate_feature, validate_hold_lifetime, validate_outcome, validate_release,
+    validate_sender_at_time, validate_sender_status, validate_sequence_time,
+    visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
@@ -575,6 +576,8 @@ impl Executor<'_> {
                 error: TransactionError::UnknownHold,
             });
         }
+        validate_outcome(spec, transaction, outcome, self.input.height)
+            .map_err(|error| ExecutionError::Transaction { index, error })?;
         let mut is_applied = true;
         transaction.visit_postings(outcome, |posting| {
             self.hold_count =

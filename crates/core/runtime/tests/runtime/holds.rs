@@ -284,10 +284,36 @@ fn restart_ledger(fixture: &mut TestLedger, resume_height: Height) {
 fn an_undone_settlement_pays_although_its_hold_has_expired_during_the_outage() {
     let mut fixture = start_ledger();
     let hold = create_hold(&mut fixture);
-    restart_ledger(&mut fixture, Height(1000));
+    let resume_height = fixture.ledger().height().next();
+    restart_ledger(&mut fixture, resume_height);
     fixture.context.parent_timestamp_ms = EXPIRY_MS + 1;
     let outcome = execute(&mut fixture, SETTLER, Settlement::full(hold));
     assert_eq!(outcome, APPLIED, "known issue: the repeat is declined");
+}
+
+#[test]
+fn the_pause_after_a_restart_admits_no_declined_settlement() {
+    let (mut fixture, resume_height) = (start_ledger(), Height(1000));
+    let hold = create_hold(&mut fixture);
+    restart_ledger(&mut fixture, resume_height);
+    let id = basalt_types::TransactionId { hash: Hash::default(), ..hold.id };
+    let invented = sign(&fixture, SETTLER, 1, Settlement::full(OpenHold { id, ..hold.clone() }));
+    assert_invalid(&fixture, &invented, TransactionError::Restricted { resume_height });
+    assert_eq!(execute(&mut fixture, SETTLER, Settlement::full(hold)), APPLIED);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_pause_after_a_restart_covers_the_first_chunk_of_a_late_shard() {
+    let mut fixture = start_ledger();
+    create_hold(&mut fixture);
+    restart_ledger(&mut fixture, Height(5));
+    for _ in 0..5 {
+        fixture.advance_without(&[ShardId(0)], &[]);
+    }
+    let transfer = fixture.sign_transfer(OWNER, CONTROLLER, 1, 0);
+    let chunk = fixture.build_chunk(ShardId(0), &[transfer], usize::MAX).chunk;
+    assert!(chunk.body.transactions.is_empty(), "known issue: an old key pays before the freeze");
 }
 
 #[test]

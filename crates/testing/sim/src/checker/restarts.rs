@@ -41,7 +41,7 @@ impl Checker {
             if execution_height <= restart.height.next() {
                 return Err(Violation::StaleChunk { shard, height, execution_height });
             }
-            let mut transactions = chunk.body.transactions.iter().map(|signed| &signed.transaction);
+            let transactions = chunk.body.transactions.iter().map(|signed| &signed.transaction);
             let is_freeze = |one: &Transaction| {
                 matches!(
                     one.operation,
@@ -57,12 +57,14 @@ impl Checker {
                     && settlement.hold.terms.expires_at_ms <= parent.timestamp_ms() + margin_ms
             };
             if execution_height < restart.resume_height
-                && let Some(transaction) = transactions.find(|one| {
-                    (one.from != spec.get_registrar_account(shard)
-                        && !is_freeze(one)
-                        && !is_expiring_settlement(one))
-                        || matches!(one.operation, Operation::Release(_))
-                })
+                && let Some((transaction, _)) =
+                    transactions.zip(&chunk.body.outcomes).find(|(one, outcome)| {
+                        (one.from != spec.get_registrar_account(shard)
+                            && !is_freeze(one)
+                            && !(is_expiring_settlement(one)
+                                && outcome.get_decline_reason().is_none()))
+                            || matches!(one.operation, Operation::Release(_))
+                    })
             {
                 let hash = transaction.compute_hash(spec.chain_id());
                 return Err(Violation::InvalidTransaction { hash, height });
