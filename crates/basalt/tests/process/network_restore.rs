@@ -584,6 +584,8 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
         &format!("recovery reopen {NETWORK} --replaced-data {home}/losing --reserve 0"),
         &format!("has issued account {} too", contested_account.trim()),
     );
+    let reopen = format!("recovery reopen {NETWORK} --replaced-data {kept_data}");
+    assert!(network.workspace.run_command(&reopen).contains("resumed on all shards"));
     assert_ne!(open_account(&network, "mallory"), losing_account);
     pay_with_receipt(&network, "0.07", "receipt.json");
     assert_eq!(network.ledger.get_balance_changes(0..4).await, [-7, 7, -5, 5]);
