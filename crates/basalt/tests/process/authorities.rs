@@ -372,7 +372,7 @@ async fn key_change_revokes_queued_and_cosigned_approvals_for_ever() {
 
     // The ledger refuses them too, whoever submits them.
     let queued: Proposal = serde_json::from_str(&workspace.read_file("queued.json")).unwrap();
-    let expiry_height = ledger.get_account(OWNER).await.height.saturating_add(20);
+    let expiry_height = ledger.get_account(OWNER).await.height.saturating_add(120);
     let transaction = Transaction { expiry_height, ..queued.verify(&ledger.spec).unwrap() };
     let signatures = (0..).zip(&queued.approvers).map(|(signer_index, approver)| {
         let signature = *approver.approvals.values().next().unwrap();
