@@ -552,6 +552,25 @@ fn removed_validator_with_the_longest_retention_is_released_only_once_another_ha
 }
 
 #[test]
+fn validator_that_is_down_during_its_removal_is_not_released_while_the_others_prune() -> TestResult
+{
+    let mut scenario = build_scenario(8, 2);
+    scenario.config.retention_blocks = Some(40);
+    let mut simulation = start_simulation(scenario)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    finalize_blocks(&mut simulation, 100)?;
+    simulation.inject_lasting_fault(POWER_LOSS, vec![replicas[0]]);
+    let validator = ValidatorId(replicas[0].0);
+    simulation.apply_change(vec![Edit::RemoveValidator { validator }])?;
+    simulation.run_until(600 * SECOND, |state| {
+        let retirements = state.get_retirements(replicas[1]);
+        retirements.is_some_and(|one| one.get_access(validator) != Access::Full)
+    })?;
+    assert_eq!(count_releases(&simulation, validator), 0);
+    Ok(())
+}
+
+#[test]
 fn restricted_validator_is_gone_only_if_it_has_never_answered() -> TestResult {
     for has_answered in [false, true] {
         let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
