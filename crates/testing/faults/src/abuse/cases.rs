@@ -32,6 +32,8 @@ pub(super) enum Case {
     ShardReads,
     /// 64 connections look up the most transactions and payments that a request may have
     LargestLookups,
+    /// The three previous cases at once
+    LargestReads,
     /// 16 connections declare a body of 4 MiB and send none
     DeclaredBodies,
     /// 4,100 long polls
@@ -78,7 +80,7 @@ impl Case {
                 let height = fill_nonce_ranges(target, 200).await?;
                 (256, format_get(&format!("/v1/events?shard=0&from_height={height}")))
             }
-            Self::AccountReads | Self::ShardReads | Self::LargestLookups => {
+            Self::AccountReads | Self::ShardReads | Self::LargestLookups | Self::LargestReads => {
                 return super::reads::start_readers(self, target).await;
             }
             Self::DeclaredBodies => (16, post_header),

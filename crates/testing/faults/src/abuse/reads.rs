@@ -65,12 +65,13 @@ pub(super) async fn start_readers(case: Case, target: &Arc<Target>) -> Result<Jo
 
     let client = reqwest::Client::builder().no_proxy().build()?;
     let format_url = |path: &str| format!("{}{path}", target.api_url);
+    let includes = |part: Case| case == part || case == Case::LargestReads;
     let mut paths = Vec::new();
     // The validator stores shard 0, and reads shard 1 from its peers.
     for (shard, account) in [(0, target.get_account(0, 0)), (1, target.get_account(1, 1))] {
         let (shard, statement) = (ShardId(shard), routes::format_statement_path(account));
-        match case {
-            Case::AccountReads => paths.extend([
+        if includes(Case::AccountReads) {
+            paths.extend([
                 format!("{}?height={past_height}", routes::format_account_path(account)),
                 format!("{statement}?to_height={past_height}&order=descending&balances=true"),
                 format!(
@@ -78,21 +79,22 @@ pub(super) async fn start_readers(case: Case, target: &Arc<Target>) -> Result<Jo
                     routes::format_account_history_path(account)
                 ),
                 format!("{}?account={account}&from_height=1", routes::EVENTS),
-            ]),
-            Case::ShardReads => paths.extend([
+            ]);
+        }
+        if includes(Case::ShardReads) {
+            paths.extend([
                 format!("{}?from_height=1", routes::format_shard_history_path(shard)),
                 format!("{}?shard={shard}&from_height=1", routes::EVENTS),
                 routes::format_chunk_path(shard, largest_height),
                 routes::format_chunk_credits_path(shard, largest_height.next()),
-            ]),
-            _ => {}
+            ]);
         }
     }
     paths.extend(
-        (case == Case::ShardReads).then(|| format!("{}?limit={MAX_RANGE_BLOCKS}", routes::BLOCKS)),
+        includes(Case::ShardReads).then(|| format!("{}?limit={MAX_RANGE_BLOCKS}", routes::BLOCKS)),
     );
     let mut requests = Vec::from_iter(paths.iter().map(|path| client.get(format_url(path))));
-    if case == Case::LargestLookups {
+    if includes(Case::LargestLookups) {
         let ids = transactions.iter().map(|one| one.compute_id(target.spec.chain_id()));
         let ids = StatusRequest { ids: ids.take(MAX_STATUS_IDS).collect() };
         requests.push(client.post(format_url(routes::TRANSACTION_STATUS)).json(&ids));
