@@ -148,9 +148,9 @@ fn any_two_of_four_replicas_cannot_displace_all_other_chunks() -> TestResult {
     })
 }
 
-#[test]
-fn three_of_seven_replicas_that_cancel_three_turns_leave_the_last_one_its_transfers() -> TestResult
-{
+/// Starts a network in which three of the seven replicas of [`SHARD`] withhold their quorums, each in the
+/// turn before an honest one. Also returns the honest replicas.
+fn start_alternating_colluders() -> Result<(Simulation, [PeerId; 4]), Violation> {
     let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 28, SHARD_COUNT) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
@@ -160,6 +160,21 @@ fn three_of_seven_replicas_that_cancel_three_turns_leave_the_last_one_its_transf
     let (faulty, honest): ([PeerId; 3], [PeerId; 4]) =
         ([0, 2, 4].map(get_producer), [1, 3, 5, 6].map(get_producer));
     withhold_quorums(&mut simulation, faulty.into());
+    Ok((simulation, honest))
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn three_of_seven_replicas_cancel_no_honest_turn() {
+    let (mut simulation, _) = start_alternating_colluders().unwrap();
+    let gap = find_longest_gap(finalize_blocks(&mut simulation, 60).unwrap());
+    assert!(gap <= 2, "known issue: {gap} consecutive blocks lack a shard");
+}
+
+#[test]
+fn three_of_seven_replicas_that_cancel_three_turns_leave_the_last_one_its_transfers() -> TestResult
+{
+    let (mut simulation, honest) = start_alternating_colluders()?;
     simulation.run_until(120 * SECOND, |state| {
         let blocks = state.blocks().iter().rev().take(7).collect::<Vec<_>>();
         blocks
