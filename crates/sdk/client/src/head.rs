@@ -197,7 +197,8 @@ impl Client {
         let height = self.get_verified_height();
         if height < saved_height {
             return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
-                "height {height} is below the saved height {saved_height}; name a node that is current"
+                "height {height} is below the saved height {saved_height}; name a node that is current, \
+                 or delete genesis.height beside the genesis if the chain was restored"
             ))));
         }
         Ok(())

@@ -4,12 +4,18 @@
 //! missing, damaged or of another incarnation counts as height 0, and a failed write is no error.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
 use basalt_types::{Hash, Height};
+
+/// A writer holds the lock for microseconds, unless its process is paused.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// The file of a genesis.
 pub struct SavedHeight {
@@ -27,13 +33,20 @@ impl SavedHeight {
         Self { height: saved.read_height().unwrap_or_default(), ..saved }
     }
 
-    /// Stores `height` unless another process has stored a greater one.
+    /// Stores `height` unless another process has stored a greater one. Fails after `LOCK_TIMEOUT`
+    /// if another process keeps the file locked.
     pub fn store_height(&self, height: Height) -> io::Result<()> {
         if height <= self.height {
             return Ok(());
         }
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.lock()?;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while let Err(error) = file.try_lock() {
+            if !matches!(error, TryLockError::WouldBlock) || Instant::now() >= deadline {
+                return Err(error.into());
+            }
+            thread::sleep(LOCK_RETRY_DELAY);
+        }
         if Some(height) > self.read_height() {
             // Lines of one length replace each other without a truncation that a reader could see.
             let line = format!("{} {:020}\n", self.incarnation_id, height.0);
@@ -52,6 +65,18 @@ impl SavedHeight {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn skips_the_write_while_another_process_holds_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let saved = SavedHeight::read(&directory.path().join("genesis.json"), Hash([1; 32]));
+        let holder = File::create(&saved.path).unwrap();
+        holder.lock().unwrap();
+        assert_eq!(saved.store_height(Height(5)).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+        holder.unlock().unwrap();
+        saved.store_height(Height(6)).unwrap();
+        assert_eq!(saved.read_height(), Some(Height(6)));
+    }
 
     #[test]
     fn keeps_the_greatest_height_of_one_incarnation() {
