@@ -321,6 +321,19 @@ impl Backlog {
         if total_bytes >= capacity {
             capacity = capacity.scale_by(self.entry_bytes, self.entry_bytes - self.ungranted_bytes);
         }
-        capacity.min(total_bytes.scale_by(MAX_MEMORY_PER_HEIGHT, self.memory_bytes))
+        capacity
+            .min(total_bytes.scale_by(MAX_MEMORY_PER_HEIGHT, self.estimate_active_memory(limits)))
+    }
+
+    /// Returns the memory of the entries, without the share that waits for a stalled shard. Clients
+    /// cannot add to that share, so no fair limit has to bound it.
+    fn estimate_active_memory(&self, limits: &Limits) -> MemoryBytes {
+        if !limits.is_stalled.contains(&true) {
+            return self.memory_bytes;
+        }
+        let destinations = self.destinations.iter().zip(&limits.is_stalled);
+        let stalled = destinations.filter(|(_, is_stalled)| **is_stalled);
+        let stalled_bytes: WitnessBytes = stalled.map(|(backlog, _)| backlog.byte_count).sum();
+        self.memory_bytes.scale_by(self.entry_bytes - stalled_bytes, self.entry_bytes)
     }
 }

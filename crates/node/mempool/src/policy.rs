@@ -161,7 +161,12 @@ impl Policy {
         }
         let destinations = entry.credits.iter().map(|credit| credit.destination);
         for shard in [self.limits.shard].into_iter().chain(destinations) {
-            if stage == Stage::Submitted && self.limits.is_stalled[shard.as_index()] {
+            // The fair limits ignore what waits for a stalled shard, so it must not use the reserved memory.
+            let is_reserved =
+                shard != self.limits.shard && self.backlog.memory_bytes >= MAX_SHARED_BYTES;
+            if (stage == Stage::Submitted || is_reserved)
+                && self.limits.is_stalled[shard.as_index()]
+            {
                 return Err(AdmissionError::Stalled { shard });
             }
         }

@@ -172,6 +172,18 @@ fn payments_that_wait_for_a_stalled_shard_are_no_backlog_and_no_demand_elsewhere
 }
 
 #[test]
+fn payments_that_wait_for_a_stalled_shard_leave_their_source_open() {
+    let mut producer = Producer::new(16_384, 64, usize::MAX);
+    (0..8).for_each(|_| drop(producer.advance_without(&[STALLED_SHARD])));
+    for sender in 100..12_100 {
+        let payment = build_legs(sender, (0..16).map(|leg| (1, leg)));
+        let payment = producer.fixture.sign_operation(get_account(0, sender), 0, payment);
+        assert_eq!(producer.admit_transaction(payment, FORWARDER), Ok(()), "sender={sender}");
+    }
+    assert_eq!(producer.submit_transfer(1, get_account(0, 2), 0), Ok(()));
+}
+
+#[test]
 fn limits_the_credits_for_a_destination_by_its_declared_window() {
     let mut producer = Producer::new(4096, 4096, usize::MAX);
     // Overdue credits that exceed the budget of shard 1 make it declare the smallest window.
