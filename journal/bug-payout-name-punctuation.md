@@ -15,4 +15,6 @@ Numbers of one digit are padded first, which answers the [earlier objection](pay
 
 **Tests.** `recognizes_the_lock_of_a_name_with_other_punctuation` and `refuses_a_similar_name_and_reports_paid_rows_without_a_usable_key`.
 
+The boundary between numbers was [restored later](bug-overstrict-wallet-checks.md).
+
 **Cost.** `batch-12-34` now refuses `batch-1234`. Any other name is refused with a probability of 2^-38 for each earlier payout.

@@ -22,8 +22,9 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, parse_amount};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
-/// These join digits into one number, date, time or account id, as in `2027-10`.
+/// These separate the parts of a date or time.
 const DATE_SEPARATORS: [char; 3] = ['-', '/', ':'];
+/// These join digits into one number, date, time or account id, as in `2027-10`.
 const DIGIT_JOINERS: [char; 6] = ['-', '/', ':', '.', '\'', '’'];
 /// The header must end within this many bytes from the start of the file.
 const MAX_HEADER_OFFSET_BYTES: u64 = 16 << 10;

@@ -4,7 +4,7 @@
 //! lock therefore has a hash of the name without it. Locks of releases before 0.6.0 have a random
 //! amount, and are recognized by the ids that other separators give.
 
-use std::sync::OnceLock;
+use std::{collections::HashSet, sync::OnceLock};
 
 use basalt_types::{AccountId, Amount, Operation, PaymentId};
 
@@ -20,28 +20,55 @@ fn is_separator(character: char) -> bool {
     character == ' ' || character.is_ascii_punctuation()
 }
 
-/// Returns the folded `name` without punctuation. A number of one digit gets a leading zero, which
-/// keeps `2027-1-11` apart from `2027-11-1`.
+/// Returns the folded `name` without punctuation, except for one `-` between adjacent numbers. A number
+/// of one digit gets a leading zero.
 fn remove_punctuation(name: &str) -> String {
     let folded = fold_name(&name.replace(' ', "-"));
     let runs = folded.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
-    let bytes = runs.flat_map(|run| {
-        let padding = matches!(run, [b'0'..=b'9']).then_some(b'0');
-        padding.into_iter().chain(run.iter().copied().filter(|&byte| !is_separator(byte.into())))
-    });
-    String::from_utf8(bytes.collect()).expect("only ASCII bytes were added or removed")
+    let mut bytes = Vec::new();
+    for run in runs {
+        if run[0].is_ascii_digit() && bytes.last().is_some_and(u8::is_ascii_digit) {
+            bytes.push(b'-');
+        }
+        bytes.extend(matches!(run, [b'0'..=b'9']).then_some(b'0'));
+        bytes.extend(run.iter().filter(|&&byte| !is_separator(byte.into())));
+    }
+    String::from_utf8(bytes).expect("only ASCII bytes were added or removed")
 }
 
-/// Returns the high bits of the amount of each lock of `name`: a one, and 38 bits of a hash.
-fn compute_name_tag(name: &str) -> u64 {
-    let hash = blake3::derive_key("basalt payout name", remove_punctuation(name).as_bytes());
+/// Returns the bare names that are equivalent to `bare_name`: those with its numbers joined, or split at
+/// up to two indexes. `2027-01` thus equals `202701`, but `123-45` differs from `12-345`.
+fn list_equivalent_names(bare_name: &str) -> HashSet<String> {
+    let is_in_number =
+        |&index: &usize| bare_name.as_bytes()[index - 1..=index].iter().all(u8::is_ascii_digit);
+    let split_indexes = Vec::from_iter((1..bare_name.len()).filter(is_in_number));
+    let join_indexes = Vec::from_iter(bare_name.match_indices('-').map(|(index, _)| index));
+    let mut names = HashSet::from([bare_name.to_owned(), bare_name.replace('-', "")]);
+    for (indexes, removed_count, inserted) in [(split_indexes, 0, "-"), (join_indexes, 1, "")] {
+        let edit_name = |mut name: String, index: usize| {
+            name.replace_range(index..index + removed_count, inserted);
+            name
+        };
+        for (rank, &last_index) in indexes.iter().enumerate() {
+            let name = edit_name(bare_name.to_owned(), last_index);
+            names.extend(indexes[..rank].iter().map(|&index| edit_name(name.clone(), index)));
+            names.insert(name);
+        }
+    }
+    names
+}
+
+/// Returns the high bits of the amount of each lock of `bare_name`: a one, and 38 bits of a hash.
+fn compute_name_tag(bare_name: &str) -> u64 {
+    let hash = blake3::derive_key("basalt payout name", bare_name.as_bytes());
     let value = u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
     (1 << 62 | value >> 2) >> RANDOM_BIT_COUNT
 }
 
 pub fn draw_lock_amount(name: &str) -> Amount {
     Amount(
-        compute_name_tag(name) << RANDOM_BIT_COUNT | rand::random_range(0..1 << RANDOM_BIT_COUNT),
+        compute_name_tag(&remove_punctuation(name)) << RANDOM_BIT_COUNT
+            | rand::random_range(0..1 << RANDOM_BIT_COUNT),
     )
 }
 
@@ -53,8 +80,8 @@ fn list_spellings(name: &str) -> Vec<String> {
         let extend = |prefix| SEPARATORS.map(|separator| format!("{prefix}{separator}{part}"));
         spellings = spellings.into_iter().flat_map(extend).collect();
     }
-    let expected = remove_punctuation(name);
-    spellings.retain(|spelling| remove_punctuation(spelling) == expected);
+    let equivalent_names = list_equivalent_names(&remove_punctuation(name));
+    spellings.retain(|spelling| equivalent_names.contains(&remove_punctuation(spelling)));
     spellings
 }
 
@@ -63,21 +90,22 @@ pub struct SimilarNames<'a> {
     sender: AccountId,
     name: &'a str,
     window_ms: u64,
-    name_tag: u64,
+    name_tags: HashSet<u64>,
     spelling_ids: OnceLock<Vec<PayoutIds>>,
 }
 
 impl<'a> SimilarNames<'a> {
     pub fn new(sender: AccountId, name: &'a str, window_ms: u64) -> Self {
-        let name_tag = compute_name_tag(name);
-        Self { sender, name, window_ms, name_tag, spelling_ids: OnceLock::new() }
+        let bare_names = list_equivalent_names(&remove_punctuation(name));
+        let name_tags = bare_names.iter().map(|bare_name| compute_name_tag(bare_name)).collect();
+        Self { sender, name, window_ms, name_tags, spelling_ids: OnceLock::new() }
     }
 
     /// Returns whether the lock with `id` and `operation` belongs to one of the names.
     pub fn has_lock(&self, id: PaymentId, operation: &Operation) -> bool {
         let derive_ids = |name: String| PayoutIds::new(self.sender, &name, self.window_ms);
         let list_ids = || list_spellings(self.name).into_iter().map(derive_ids).collect();
-        matches!(operation, Operation::Transfer { amount, .. } if amount.0 >> RANDOM_BIT_COUNT == self.name_tag)
+        matches!(operation, Operation::Transfer { amount, .. } if self.name_tags.contains(&(amount.0 >> RANDOM_BIT_COUNT)))
             || self.spelling_ids.get_or_init(list_ids).iter().any(|ids| ids.has_prefix(id))
     }
 }
@@ -97,6 +125,9 @@ mod tests {
             ("pay-roll#1", "payroll-1", true, false),
             ("salaries-2027-01", "salaries-2027-02", false, false),
             ("daily-2027-1-11", "daily-2027-11-1", false, false),
+            ("merchant-12-345", "merchant-123-45", false, false),
+            ("daily-2027-01-11", "daily-20270111", true, false),
+            ("daily-20270111", "daily-2027-01-11", true, true),
             ("batch-123", "batch-1-23", false, false),
         ] {
             let ids = PayoutIds::new(sender, paid_name, window_ms);

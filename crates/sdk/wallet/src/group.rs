@@ -120,9 +120,10 @@ async fn open_group(arguments: OpenArguments) -> anyhow::Result<Output> {
     };
     let wallet = Wallet::open(&arguments.network).map_err(mark_undecided)?;
     let key = parse_public_key(&arguments.public_key).context("--public-key")?;
-    check_output_file(path, &["chain_id", "members"])?;
+    check_output_file(path, &["chain_id", "members"])
+        .map_err(|error| mark_undecided(error.into()))?;
     // The directory must be writable before any account exists.
-    AtomicFile::create(path)?;
+    AtomicFile::create(path).map_err(|error| mark_undecided(error.into()))?;
     let supplied_id = supplied_id.map(PaymentIdText::get_unverified_id);
     if let Ok(existing) = read_json::<GroupFile>(path) {
         let members = match supplied_id {

@@ -40,12 +40,30 @@ const ATTRIBUTE_NAMES: [&str; 10] = [
 #[derive(Debug, PartialEq)]
 struct KeyUri(HashMap<&'static str, Vec<u8>>);
 
+/// Splits `text` at each `&` that precedes a known attribute. Any other `&` belongs to a value.
+fn split_path_component(mut text: &str) -> Vec<&str> {
+    let mut pairs = Vec::new();
+    let starts_attribute = |text: &str| {
+        text.split_once('=')
+            .is_some_and(|(name, _)| name == "pin-value" || ATTRIBUTE_NAMES.contains(&name))
+    };
+    while let Some((index, _)) =
+        text.match_indices('&').find(|(index, _)| starts_attribute(&text[index + 1..]))
+    {
+        pairs.push(&text[..index]);
+        text = &text[index + 1..];
+    }
+    pairs.push(text);
+    pairs
+}
+
 impl KeyUri {
     /// Parses the text after `pkcs11:`.
     fn parse(text: &str) -> anyhow::Result<Self> {
         let mut attributes = HashMap::new();
         let (path, query) = text.split_once('?').unwrap_or((text, ""));
-        for pair in path.split(';').chain(query.split(['&', ';'])).filter(|pair| !pair.is_empty()) {
+        let pairs = path.split(';').flat_map(split_path_component).chain(query.split(['&', ';']));
+        for pair in pairs.filter(|pair| !pair.is_empty()) {
             let (name, value) = pair.split_once('=').unwrap_or_default();
             ensure!(
                 name != "pin-value",
@@ -297,7 +315,9 @@ mod tests {
             uri.0,
             expected.into_iter().map(|(name, value)| (name, value.to_vec())).collect()
         );
+        assert_eq!(KeyUri::parse("token=My%20R&D&id=%01%ff&module-path=/a.so").unwrap(), uri);
         for (text, expected) in [
+            ("token=a&pin-value=4711", "process list"),
             ("token=a?pin-value=4711", "process list"),
             ("token=a?pin=4711", "unknown attribute"),
             ("4711", "unknown attribute"),
