@@ -108,7 +108,12 @@ async fn opens_one_group_for_each_id_and_only_with_a_usable_output() {
     assert_eq!(open_group(build_id(2, 9), "third.json")[0], member);
 
     let group_id = build_id(3, 9);
-    assert_failure(workspace, &build_opening(group_id, "missing/group.json"), "No such file");
+    let opening = format!("group open --public-key {public_key} --output missing/group.json");
+    assert_failure(workspace, &opening, "No such file");
+    // With a supplied id, an earlier run may have opened members.
+    for id in [build_id(1, 8), group_id] {
+        assert_unknown(workspace, &build_opening(id, "missing/group.json"), "No such file");
+    }
     assert_failure(workspace, &build_opening(group_id, "first.json"), "a group of another id");
     assert_eq!(client.find_group_members(group_id).await.unwrap(), []);
     let node = format!("--node http://127.0.0.1:{} --timeout 1", network.get_spare_port());
@@ -149,5 +154,32 @@ async fn concurrent_and_interrupted_rebalancings_send_each_transfer_once() {
             debit_count += entries.filter(|entry| entry["direction"] == "debit").count();
         }
         assert_eq!(debit_count, round * (members.len() - 1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebalances_after_the_previous_lock_is_pruned() {
+    let network = Network::start(NetworkOptions {
+        validator_count: 4,
+        init_arguments: "--block-interval-ms 50",
+        node_arguments: "--set protocol.retention_blocks=100",
+        ..NetworkOptions::default()
+    })
+    .await;
+    let workspace = &network.workspace;
+    let public_key = workspace.run_command("key generate provider.key");
+    let group =
+        run_json(workspace, &format!("group open --public-key {public_key} --output group.json"));
+    let member = group["members"][0].as_str().unwrap();
+    let rebalancing =
+        format!("group rebalance group.json --currency USD --key provider.key {NETWORK}");
+    // Nodes delete history in files of 1,024 heights.
+    for (min_height, expected) in [(1, "10000"), (1250, "20000")] {
+        while network.ledger.wait_for_blocks(10).await.0 < min_height {}
+        run_json(workspace, &format!("transfer --from 0 --to {member} --amount 200"));
+        // A round lasts only 6.4 s at this block interval, so it can expire on a busy machine.
+        assert!((0..3).any(|_| workspace.create_command(&rebalancing).status().unwrap().success()));
+        let members = &run_json(workspace, "group show group.json")["members"];
+        assert_eq!(members[1]["balances"]["USD"], expected);
     }
 }

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Client, ClientError, PaymentStatus, Receipt, Rejection, Sender, deadline::apply_deadline,
-    declare_new_id, groups::MAX_CONCURRENT_CALLS, lookup::check_decided,
-    submission::MAX_ATTEMPT_COUNT,
+    declare_new_id, groups::MAX_CONCURRENT_CALLS, history::PageRequest, lookup::check_decided,
+    scan::Scanner, submission::MAX_ATTEMPT_COUNT,
 };
 
 const LOCK_PREFIX: &str = "rebalance lock ";
@@ -174,7 +174,7 @@ impl Rebalancing<'_> {
         &self,
         window_start_ms: u64,
     ) -> Result<(PaymentId, Option<Round>), ClientError> {
-        let (client, mut last_round, mut first_index) = (self.client, None, 0);
+        let (client, mut last_lock, mut first_index) = (self.client, None, 0);
         'lookups: loop {
             let indexes = first_index..first_index + MAX_LOOKUP_LOCKS;
             let ids = Vec::from_iter(
@@ -182,11 +182,19 @@ impl Rebalancing<'_> {
             );
             let statuses = client.fetch_payments(self.members[0].account(), &ids).await?;
             let time_ms = client.get_verified_timestamp_ms();
+            // Without the payment set of an ended window, every id is unknown.
+            if has_window_ended(&client.spec, ids[0], time_ms)
+                && statuses.iter().all(|status| *status == PaymentStatus::Unknown)
+            {
+                check_decided(&statuses, ids[0])?;
+            }
             for (id, status) in ids.into_iter().zip(statuses) {
                 match status {
                     PaymentStatus::Executed(receipt) => {
-                        last_round = Round::from_operation(&receipt.operation);
+                        last_lock = Some((id, Some(receipt.operation)));
                     }
+                    // The block of this lock is pruned.
+                    PaymentStatus::Unknown => last_lock = Some((id, None)),
                     // A late chunk may still have a lock of an ended window.
                     PaymentStatus::Pending { height }
                         if has_window_ended(&client.spec, id, time_ms) =>
@@ -194,11 +202,38 @@ impl Rebalancing<'_> {
                         client.wait_for_height(height.next()).await?;
                         continue 'lookups;
                     }
-                    _ => return check_decided(&[status], id).map(|()| (id, last_round)),
+                    _ => {
+                        let operation = match last_lock {
+                            Some((lock_id, None)) => self.find_recent_lock(lock_id).await?,
+                            lock => lock.and_then(|(_, operation)| operation),
+                        };
+                        return Ok((id, operation.as_ref().and_then(Round::from_operation)));
+                    }
                 }
             }
             first_index += MAX_LOOKUP_LOCKS;
         }
+    }
+
+    /// Returns the operation of `lock_id`, or `None` if the sender's history proves that the lock is too
+    /// old for its round to be open. A node's claim that it is pruned proves nothing.
+    async fn find_recent_lock(&self, lock_id: PaymentId) -> Result<Option<Operation>, ClientError> {
+        let (client, sender) = (self.client, self.members[0].account());
+        let height = client.get_verified_height();
+        let mut request = PageRequest::new(height.saturating_sub(2 * ROUND_BLOCKS), height);
+        let mut scanner = Scanner::for_sender(client, sender);
+        while !request.is_empty() {
+            let page = Box::pin(client.fetch_event_page(&mut scanner, sender, request)).await?;
+            let lock = page.events.iter().map(|event| &event.transaction).find(|transaction| {
+                transaction.from == sender
+                    && transaction.replay_key.get_payment_id() == Some(lock_id)
+            });
+            if let Some(lock) = lock {
+                return Ok(Some(lock.operation.clone()));
+            }
+            request.advance(&page);
+        }
+        Ok(None)
     }
 
     /// Proposes `round` under `lock_id`, and returns the round that has won that id.
