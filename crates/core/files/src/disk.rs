@@ -271,24 +271,24 @@ mod tests {
     fn replaces_and_locks_the_target_of_a_chain_of_links() {
         let root = tempfile::tempdir().unwrap();
         let resolve_path = |name: &str| root.path().join(name);
-        ["own", "shared"]
+        ["own", "common"]
             .into_iter()
             .for_each(|name| create_directory(&resolve_path(name)).unwrap());
         for (target, link) in
-            [("../shared/current", "own/link"), ("file", "shared/current"), ("loop", "loop")]
+            [("../common/current", "own/link"), ("file", "common/current"), ("loop", "loop")]
         {
             std::os::unix::fs::symlink(target, resolve_path(link)).unwrap();
         }
         // The first write creates the target.
         for content in ["first", "second"] {
             write_atomically(&resolve_path("own/link"), content.as_bytes()).unwrap();
-            assert_eq!(fs::read_to_string(resolve_path("shared/file")).unwrap(), content);
+            assert_eq!(fs::read_to_string(resolve_path("common/file")).unwrap(), content);
         }
         assert!(
-            resolve_path("own/link").is_symlink() && resolve_path("shared/current").is_symlink()
+            resolve_path("own/link").is_symlink() && resolve_path("common/current").is_symlink()
         );
         let _lock = lock_parent(&resolve_path("own/link")).unwrap();
-        assert!(File::open(resolve_path("shared")).unwrap().try_lock().is_err());
+        assert!(File::open(resolve_path("common")).unwrap().try_lock().is_err());
         assert!(write_atomically(&resolve_path("loop"), b"content").is_err());
     }
 
