@@ -10,3 +10,6 @@ Found by a model that tested the SDKs.
 - **Cost.** Two more tables. A step of 0.5.0 has no stored settings, and must finish under its configuration.
 
 After a kill, a paid remittance in an added currency was also stored as failed, because the new client lacked the currency. Each order now reads the head first, and a `ValueError` leaves a resumed order undecided.
+
+**Changed test.** `test_leaves_no_order_half_applied` requires one applied order of each type. Since the lifetime counts from an order's arrival, a loaded machine
+once let every refund expire between the kills. The test now adds one hold, capture and refund to its final run. Its faults, limits and assertions are unchanged.

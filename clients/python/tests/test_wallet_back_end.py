@@ -238,7 +238,15 @@ def test_leaves_no_order_half_applied(
         assert back_end.returncode == 0, errors
         return {result["id"]: result for result in map(json.loads, output.splitlines())}
 
-    finish_orders({})
+    # On a slow machine, the kills can outlast the lifetime of every earlier refund.
+    purchase = {"customer": CUSTOMERS[0], "merchant": MERCHANT, "amount": 100}
+    finish_orders(
+        {
+            "last-hold": {"type": "authorize_card"} | purchase,
+            "last-capture": {"type": "capture_card", "authorization": "last-hold", "amount": 100},
+            "last-refund": {"type": "refund_card", "capture": "last-capture", "amount": 50},
+        }
+    )
     results = finish_orders({"new-phone": create_remittance(LOST_PHONE, CUSTOMERS[0], 900)})
     applied = {name: order for name, order in orders.items() if results[name]["transaction_id"]}
     print(*(f"{name}: {result['error']}" for name, result in results.items()), sep="\n")
