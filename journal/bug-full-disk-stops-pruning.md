@@ -14,4 +14,4 @@ so it forfeits its turn. Deleting chunks without a snapshot was the alternative,
 **Tests.** `history_is_pruned_while_all_replicas_of_a_shard_have_full_disks` and `learner_with_a_full_disk_stores_no_state_and_replaces_no_replica`.
 `chain_continues_while_disks_are_full` required the bug, namely no snapshot under a retention. It now runs without one, with the same assertions.
 
-**Cost.** The reserve must hold those snapshots until the next pruning. Full holders still store no slices.
+**Cost.** Pruning needs the space for those snapshots. The first version did not check it: see `bug-snapshot-fills-full-disk.md`. Full holders still store no slices.

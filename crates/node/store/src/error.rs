@@ -44,6 +44,8 @@ pub enum StoreError {
     CorruptRestarts { path: String },
     #[error("a record of {byte_count} bytes for {path} exceeds the limit of {max_bytes} bytes")]
     RecordTooLarge { path: String, byte_count: usize, max_bytes: usize },
+    #[error("{available_bytes} free bytes are too few for {path}")]
+    InsufficientSpace { path: String, available_bytes: u64 },
     #[error("{path} has no snapshot download at height {height}")]
     UnknownDownload { path: String, height: Height },
     #[error("the snapshot download {path} lacks {missing_part_count} parts")]

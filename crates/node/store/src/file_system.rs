@@ -44,6 +44,10 @@ pub trait FileSystem: Send + Sync {
     fn create_scratch_file(&self) -> io::Result<Option<Arc<dyn File>>> {
         Ok(None)
     }
+    /// Returns the free space, if it is limited and known.
+    fn get_available_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file.
@@ -147,6 +151,11 @@ impl FileSystem for DiskFileSystem {
             return Ok(None);
         }
         Ok(Some(Arc::new(tempfile::tempfile_in(&self.root)?)))
+    }
+
+    fn get_available_bytes(&self) -> Option<u64> {
+        let usage = rustix::fs::statvfs(&self.root).ok().filter(|usage| usage.f_blocks > 0)?;
+        Some(usage.f_bavail.saturating_mul(usage.f_frsize))
     }
 }
 

@@ -117,6 +117,10 @@ impl Contents {
 }
 
 impl State {
+    fn get_available_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.count_used_bytes()))
+    }
+
     /// Counts one modifying operation against the limit of [`MemoryFileSystem::fail_after`].
     fn start_operation(&mut self) -> io::Result<()> {
         if let Some(count) = &mut self.remaining_operation_count {
@@ -255,6 +259,10 @@ impl MemoryFileSystem {
 }
 
 impl FileSystem for MemoryFileSystem {
+    fn get_available_bytes(&self) -> Option<u64> {
+        self.state.lock().get_available_bytes()
+    }
+
     fn lock(&self) -> io::Result<FileSystemLock> {
         let mut state = self.state.lock();
         if state.lock.strong_count() > 0 {
@@ -354,8 +362,7 @@ impl File for MemoryFile {
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = self.start_operation()?;
-        let free_bytes =
-            state.capacity_bytes.map(|capacity| capacity.saturating_sub(state.count_used_bytes()));
+        let free_bytes = state.get_available_bytes();
         let (contents, offset) = (&mut *self.contents.lock(), offset as usize);
         let size = contents.bytes.len();
         let max_size = free_bytes.map_or(usize::MAX, |free_bytes| size + free_bytes as usize);

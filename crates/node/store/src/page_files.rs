@@ -24,6 +24,9 @@ const EXTENSION: &str = ".pages";
 /// The number of a page's file, and its position there.
 pub(crate) type PageLocation = (u32, Extent);
 
+/// Fails if the disk lacks the space for a write of the given number of bytes.
+pub(crate) type SpaceCheck<'a> = &'a dyn Fn(usize) -> Result<()>;
+
 /// The first and last number of each run of files. A snapshot refers to mostly consecutive files.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FileSet(Box<[(u32, u32)]>);
@@ -144,13 +147,15 @@ impl PageFiles {
         FileSet(last_number.map(|last_number| (0, last_number)).into_iter().collect())
     }
 
-    pub fn create_writer(&self) -> PageFileWriter<'_> {
+    /// `check_space` gets the size of each page before it is written.
+    pub fn create_writer<'a>(&'a self, check_space: SpaceCheck<'a>) -> PageFileWriter<'a> {
         let mut corrupt_pages = BTreeSet::new();
         for file in self.files.lock().values() {
             corrupt_pages
                 .extend(file.corrupt_offsets.lock().iter().map(|&offset| (file.number, offset)));
         }
-        PageFileWriter { pages: self, output: None, located_files: BTreeSet::new(), corrupt_pages }
+        let located_files = BTreeSet::new();
+        PageFileWriter { pages: self, check_space, output: None, located_files, corrupt_pages }
     }
 
     /// Rebuilds a set from its `descriptors`, unless a file is missing. With `checks_pages`, it also
@@ -197,6 +202,7 @@ impl PageFiles {
 /// Writes one page file, which the first page creates.
 pub(crate) struct PageFileWriter<'a> {
     pages: &'a PageFiles,
+    check_space: SpaceCheck<'a>,
     output: Option<(Arc<PageFile>, RecordWriter<()>)>,
     located_files: BTreeSet<u32>,
     /// File numbers and offsets, as of the creation, so that a located page stays located.
@@ -219,6 +225,7 @@ impl PageWriter for PageFileWriter<'_> {
     type Error = StoreError;
 
     fn write_page(&mut self, bytes: &[u8]) -> Result<Arc<dyn StoredPage>> {
+        (self.check_space)(bytes.len())?;
         let (file, writer) = match &mut self.output {
             Some(output) => output,
             None => {

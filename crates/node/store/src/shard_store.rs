@@ -113,11 +113,11 @@ impl ShardStore {
         self.chunks.sync()
     }
 
-    /// Writes the staged records that lead to `frozen`, and then its snapshot. A restart from a
-    /// snapshot would not apply those chunks again.
+    /// Writes the staged records that lead to `frozen`, and then its snapshot if the disk has the space.
+    /// A restart from a snapshot would not apply those chunks again.
     pub fn write_snapshot(&self, frozen: &FrozenState) -> Result<()> {
         self.write_staged_records(frozen.summary().last_chunk.height)?;
-        self.snapshots.write(frozen)
+        self.snapshots.write_if_space_allows(frozen)
     }
 
     /// Returns the latest stored roots at or below `height`. They may be outdated.

@@ -10,6 +10,7 @@
 //! A snapshot with a read error is *suspended*: it is not listed, so that it is fetched again, and
 //! its files stay unchanged until it can be read, is replaced or is removed.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::ops::{Bound, Range};
@@ -27,7 +28,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::error::allow_read_error;
 use crate::format::Magic;
-use crate::page_files::{FileSet, PageFiles};
+use crate::page_files::{FileSet, PageFiles, SpaceCheck};
 use crate::paged_map::PagedMap;
 use crate::part_pages::PartPageLocator;
 use crate::record_file::{Extent, RecordFile, RecordWriter, ValueRange};
@@ -45,6 +46,8 @@ const TEMPORARY_EXTENSION: &str = ".temporary";
 /// An archive has thousands of snapshots. A backup has fewer than this, so its reader opens all at
 /// once, and they stay readable after an export has deleted them.
 const MAX_OPEN_SNAPSHOTS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+/// An optional snapshot leaves as much space free as it takes, up to this size.
+const MAX_SPACE_MARGIN_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum RecordKey {
@@ -155,6 +158,8 @@ pub struct SnapshotStore {
     complete: RwLock<PagedMap<Height, (ShardSummary, FileSet)>>,
     /// The number of insertions into `complete` since the store was opened.
     insertion_count: AtomicU64,
+    /// The size of the pages that skipped snapshots have written since the last complete one.
+    skipped_page_bytes: AtomicU64,
     /// The page files that each suspended snapshot may refer to, and the part to read again.
     suspended: Mutex<BTreeMap<Height, (FileSet, u32)>>,
     /// The recently used complete snapshots. Never held during I/O.
@@ -209,6 +214,7 @@ impl SnapshotStore {
             pages,
             complete: complete.into(),
             insertion_count: AtomicU64::default(),
+            skipped_page_bytes: AtomicU64::default(),
             suspended: suspended.into(),
             open: open.into(),
             download: Mutex::default(),
@@ -323,18 +329,52 @@ impl SnapshotStore {
     /// packed records of its payment set out of memory.
     pub fn write(&self, state: &FrozenState) -> Result<()> {
         let _guard = self.write_lock.lock();
+        self.write_files(state, &|_| Ok(()))
+    }
+
+    /// Like [`Self::write`], but skips a snapshot that would take over half of the free space and leave
+    /// less than 1 GiB. The check precedes each record, because other writers share that space.
+    pub fn write_if_space_allows(&self, state: &FrozenState) -> Result<()> {
+        let _guard = self.write_lock.lock();
+        let path = self.build_path(state.summary().last_chunk.height, TEMPORARY_EXTENSION);
+        let used_bytes = Cell::new(self.skipped_page_bytes.swap(0, Ordering::Relaxed));
+        let check_space = |byte_count: usize| {
+            let total_bytes = used_bytes.get() + byte_count as u64;
+            let required_bytes = byte_count as u64 + total_bytes.min(MAX_SPACE_MARGIN_BYTES);
+            self.volume.check_space(&path, required_bytes).map(|()| used_bytes.set(total_bytes))
+        };
+        match self.write_files(state, &check_space) {
+            Err(error @ StoreError::InsufficientSpace { .. }) => {
+                tracing::warn!(%error, "a snapshot is skipped, so pruning waits for free space");
+                let file_bytes =
+                    self.volume.open_file(&path)?.map_or(Ok(0), |file| file.get_size());
+                let page_bytes = used_bytes.get().saturating_sub(file_bytes?);
+                self.skipped_page_bytes.store(page_bytes, Ordering::Relaxed);
+                self.volume.remove_file(&path)
+            }
+            result => result,
+        }
+    }
+
+    /// The caller must hold `write_lock`.
+    fn write_files(&self, state: &FrozenState, check_space: SpaceCheck) -> Result<()> {
+        check_space(size_of::<ShardSummary>())?;
         let mut snapshot = self.create_partial(state.summary(), TEMPORARY_EXTENSION)?;
         for index in 0..count_account_parts(snapshot.summary.account_count) {
-            snapshot.append_part(index, &state.encode_part(index)?)?;
+            let part = state.encode_part(index)?;
+            check_space(part.len())?;
+            snapshot.append_part(index, &part)?;
         }
-        let mut page_writer = self.pages.create_writer();
+        let mut page_writer = self.pages.create_writer(check_space);
         let descriptors = state.payments().write_pages(&mut page_writer);
         // Later snapshots refer to the written pages even if this one fails.
         let (page_files, descriptors) = (page_writer.sync_pages(), descriptors?);
         let page_files = page_files?;
         if !descriptors.is_empty() {
-            snapshot.writer.append_record(RecordKey::PageFiles, &encode(&page_files))?;
-            snapshot.writer.append_record(RecordKey::PageDescriptors, &encode(&descriptors))?;
+            let (numbers, descriptors) = (encode(&page_files), encode(&descriptors));
+            check_space(numbers.len() + descriptors.len())?;
+            snapshot.writer.append_record(RecordKey::PageFiles, &numbers)?;
+            snapshot.writer.append_record(RecordKey::PageDescriptors, &descriptors)?;
         }
         self.publish_snapshot(snapshot, page_files)
     }

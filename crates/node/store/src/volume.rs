@@ -156,6 +156,17 @@ impl Volume {
         Err(StoreError::RecordTooLarge { path, byte_count, max_bytes: MAX_RECORD_BYTES })
     }
 
+    /// Fails unless `required_bytes` are free for `path`. That does not poison later writes.
+    pub fn check_space(&self, path: &str, required_bytes: u64) -> Result<()> {
+        match self.file_system.get_available_bytes() {
+            Some(available_bytes) if available_bytes < required_bytes => {
+                let path = self.describe_path(path);
+                Err(StoreError::InsufficientSpace { path, available_bytes })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn map_error<T>(
         &self,
         operation: &'static str,

@@ -102,6 +102,27 @@ fn writes_a_record_once_and_deletes_its_file_after_pruning() {
 }
 
 #[test]
+fn skipped_snapshots_leave_half_of_the_free_space_and_a_writable_store() {
+    for free_bytes in [0, 200, 30_000, 200_000] {
+        let (mut payer, file_system) = (Payer::new(), MemoryFileSystem::new());
+        let store = open_store(&file_system);
+        let (frozen, used_bytes) =
+            (payer.pay_ids(0..5000).freeze(), file_system.count_used_bytes());
+        let write_snapshot = || store.get_shard(SHARD).unwrap().write_snapshot(&frozen).unwrap();
+        file_system.set_capacity(Some(used_bytes + free_bytes));
+        (0..4).for_each(|_| write_snapshot());
+        assert_eq!(get_snapshots(&store).list_heights(), []);
+        // The budget does not count the headers of records.
+        assert!(file_system.count_used_bytes() - used_bytes <= free_bytes * 51 / 100);
+        assert!(file_system.list_files().iter().all(|(path, _)| !path.ends_with(".temporary")));
+
+        file_system.set_capacity(Some(used_bytes + 1_000_000));
+        write_snapshot();
+        assert_eq!(payer.count_records(&payer.load_state(&store).unwrap()), Ok(5000));
+    }
+}
+
+#[test]
 fn reopens_and_deletes_files_that_have_left_memory() {
     let (mut payer, file_system) = (Payer::new(), MemoryFileSystem::new());
     get_snapshots(&open_store(&file_system)).write(&payer.pay_ids(0..10).freeze()).unwrap();

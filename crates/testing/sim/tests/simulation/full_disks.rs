@@ -27,6 +27,30 @@ fn count_optional_records(simulation: &Simulation, node: PeerId, height: Height)
 }
 
 #[test]
+fn chain_continues_while_full_disks_with_a_retention_lack_the_space_for_a_snapshot() -> TestResult {
+    let scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4);
+    let mut simulation = start_simulation(Scenario { account_count: 160_000, ..scenario })?;
+    let nodes = Vec::from_iter((0..VALIDATOR_COUNT).map(PeerId));
+    nodes.iter().for_each(|&node| simulation.set_disk_full(node, true));
+    finalize_blocks(&mut simulation, 4)?;
+    let height = simulation.head().height();
+    for disk in nodes.iter().map(|&node| simulation.get_disk(node)) {
+        disk.set_capacity(Some(disk.count_used_bytes() + (1 << 20)));
+    }
+    finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?;
+    for &node in &nodes {
+        assert!(simulation.get_status(node).unwrap().is_disk_full, "node {node}");
+        assert_eq!(count_optional_records(&simulation, node, height), 0, "node {node}");
+        simulation.get_disk(node).set_capacity(None);
+        simulation.set_disk_full(node, false);
+    }
+    finalize_blocks(&mut simulation, 10)?;
+    simulation.run_until_recovered()?;
+    assert!(count_transactions(&simulation) > 0);
+    Ok(())
+}
+
+#[test]
 fn chain_continues_while_disks_are_full() -> TestResult {
     for full_count in [3, VALIDATOR_COUNT] {
         // With a retention, a full disk gets the snapshots that let it prune.
