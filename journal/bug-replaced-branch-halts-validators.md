@@ -10,7 +10,7 @@ that branch verified too.
 **Options.** Ignoring all conflicts before version 5 would end fork detection on those chains. The reports are gone from upgraded disks. But a
 restore follows the blocks that it replaces, so the new block of a height has the later timestamp.
 
-**Fix.** A header before version 5 that is dated at least 5 s before the node's own conflicting one halts the node only once validators with a third
+**First fix,** replaced in `bug-replaced-branch-with-later-timestamps.md`. A header before version 5 that is dated at least 5 s before the node's own conflicting one halts the node only once validators with a third
 of stake have shown such headers. The holder of the earlier block still halts at once. An observer then sends no proof, which would halt validators of 0.5.0.
 
 **Cost.** Before version 5, a real fork whose blocks are over 5 s apart can leave its later branch running, if the earlier one has under a third of

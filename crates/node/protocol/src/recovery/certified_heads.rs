@@ -30,8 +30,6 @@ pub(super) const STALL_TIMEOUT_MS: u32 = 2000;
 const REPORT_INTERVAL_MS: u32 = 10_000;
 /// Time between two accepted headers of a banned peer. Each may cost a signature verification.
 const BANNED_HEAD_INTERVAL_MS: u32 = 10_000;
-/// A restore dates the new block of a height at least this long after the one that it replaces.
-const MIN_RESTORE_DURATION_MS: u64 = 5000;
 
 /// The charge for a comparison, which may read a block. A peer's quota covers 64 a block.
 const COMPARISON_COST_ITEMS: usize = 16;
@@ -143,12 +141,12 @@ impl CertifiedHeads {
             HeadComparison::Invalid(error) => context.ban_peer(from, error),
             HeadComparison::Conflicting(heads) => {
                 let [own, other] = &*heads;
-                if may_be_replaced(other, own) && !self.add_replaced_branch_holder(context, from) {
+                if may_be_replaced(other) && !self.add_replaced_branch_holder(context, from) {
                     return None;
                 }
                 let cause = record_conflict(context, from, &heads);
                 // Validators of release 0.5.0 would take the replaced branch of an observer for a fork.
-                if may_be_replaced(own, other) && context.chain.find_own_id().is_none() {
+                if may_be_replaced(own) && context.chain.find_own_id().is_none() {
                     return Some(cause);
                 }
                 let validators =
@@ -213,8 +211,12 @@ impl CertifiedHeads {
                 .find(|own| own.block.header.height == height)
                 .map(FinalizedBlock::to_finalized_header)
         };
+        // Timestamps never decrease along a branch.
+        let is_replaced = |own: &FinalizedHeader| {
+            may_be_replaced(&head) && head.header.timestamp_ms < own.header.timestamp_ms
+        };
         let is_higher = height > self.get_certified_height()
-            && !self.own_head.as_ref().is_some_and(|own| may_be_replaced(&head, own));
+            && !self.own_head.as_ref().is_some_and(is_replaced);
         if !is_higher && own_header.as_ref().is_some_and(|own| !is_conflict(own, &head)) {
             return;
         }
@@ -248,11 +250,10 @@ pub(super) fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
         && head.header.height > context.chain.spec.get_restart_height()
 }
 
-/// Returns whether `head` may be of a branch that a restore has replaced by that of `other`.
-pub(super) fn may_be_replaced(head: &FinalizedHeader, other: &FinalizedHeader) -> bool {
-    let (head, other) = (&head.header, &other.header);
-    !head.version.has(Feature::Restarts)
-        && other.timestamp_ms.saturating_sub(head.timestamp_ms) >= MIN_RESTORE_DURATION_MS
+/// Returns whether `head` may be of a branch that a restore has replaced. Timestamps cannot tell, because
+/// validators that resume after an outage hold back the time.
+pub(super) fn may_be_replaced(head: &FinalizedHeader) -> bool {
+    !head.header.version.has(Feature::Restarts)
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -89,8 +89,7 @@ impl Recovery {
             // which of two branches this node has.
             (SafetyMessage::Conflict(heads), _)
                 if context.peers.is_banned(&context.timers, peer)
-                    || may_be_replaced(&heads[0], &heads[1])
-                    || may_be_replaced(&heads[1], &heads[0]) =>
+                    || heads.iter().any(may_be_replaced) =>
             {
                 self.heads.handle_head(context, peer, heads[0].clone())
             }

@@ -94,7 +94,7 @@ fn believes_an_unproved_block_only_from_a_third_of_stake() {
 
 /// An empty answer does not name its request, which may be one of the backfill.
 #[test]
-fn asks_again_after_an_empty_answer_and_sends_the_proof_of_a_conflict_to_all_validators() {
+fn asks_again_after_an_empty_answer() {
     let (mut node, [_, other]) = start_observer(ProtocolVersion::V4);
     (1..8).for_each(|id| show_block(&mut node, id, None));
     node.actions.clear();
@@ -104,7 +104,17 @@ fn asks_again_after_an_empty_answer_and_sends_the_proof_of_a_conflict_to_all_val
             if recipients.contains(&PEER.into()) && request.ranges == [(HEIGHT, HEIGHT)])
     };
     assert!(node.actions.iter().any(is_repeated_request));
-    show_block(&mut node, PEER.0, Some(&other));
+    for (id, expected) in [(1, false), (2, false), (3, true)] {
+        show_block(&mut node, id, Some(&other));
+        assert_eq!(node.node.recovery.is_halted, expected, "validator {id}");
+    }
+}
+
+#[test]
+fn observer_of_version_5_sends_the_proof_of_a_conflict_to_all_validators() {
+    let (mut node, [_, other]) = start_observer(ProtocolVersion::V5);
+    let head = SafetyMessage::Head(other.to_finalized_header().into());
+    node.receive_message(PEER, Message::Safety(head));
     let conflict = HaltCause::ConflictingCommits { height: HEIGHT, peer: PEER.into() };
     assert_eq!(find_halt_cause(&node), Some(conflict));
     assert_eq!(list_conflict_recipients(&node).len(), 8);
@@ -221,30 +231,35 @@ fn start_on_branch(
 
 #[test]
 fn branch_that_a_restore_may_have_replaced_halts_a_validator_only_with_a_third_of_stake() {
-    let (_, [own, replaced]) = start_on_branch(None, [6000, 1000]);
-    for proof in [
-        SafetyMessage::Head(replaced.clone().into()),
-        SafetyMessage::Conflict([replaced.clone(), own.clone()].into()),
-    ] {
-        let (mut node, _) = start_on_branch(None, [6000, 1000]);
-        // The first sender is an observer.
-        for (id, expected) in [(8, false), (1, false), (1, false), (2, false), (3, true)] {
-            node.receive_message(ValidatorId(id), Message::Safety(proof.clone()));
-            assert_eq!(node.node.recovery.is_halted, expected, "peer {id}");
+    // Validators that resume after an outage can date the new block before the replaced one.
+    for times_ms in [[6000, 1000], [1001, 1000], [1000, 6000]] {
+        let (_, [own, replaced]) = start_on_branch(None, times_ms);
+        for proof in [
+            SafetyMessage::Head(replaced.clone().into()),
+            SafetyMessage::Conflict([replaced.clone(), own.clone()].into()),
+        ] {
+            let (mut node, _) = start_on_branch(None, times_ms);
+            // The first sender is an observer.
+            for (id, expected) in [(8, false), (1, false), (1, false), (2, false), (3, true)] {
+                node.receive_message(ValidatorId(id), Message::Safety(proof.clone()));
+                assert_eq!(node.node.recovery.is_halted, expected, "peer {id}, {times_ms:?}");
+            }
         }
     }
-    let (mut node, [_, other]) = start_on_branch(None, [5999, 1000]);
-    node.receive_message(PEER, Message::Safety(SafetyMessage::Head(other.into())));
-    assert!(node.node.recovery.is_halted);
 }
 
 #[test]
 fn observer_of_a_replaced_branch_halts_alone() {
-    let role = Role::Observer { shards: Vec::new() };
-    let (mut node, [_, other]) = start_on_branch(Some(role), [1000, 6000]);
-    node.receive_message(PEER, Message::Safety(SafetyMessage::Head(other.into())));
-    assert!(node.node.recovery.is_halted);
-    assert_eq!(list_conflict_recipients(&node), []);
+    for times_ms in [[1000, 6000], [1001, 1000]] {
+        let role = Role::Observer { shards: Vec::new() };
+        let (mut node, [_, other]) = start_on_branch(Some(role), times_ms);
+        for id in 1..4 {
+            let head = SafetyMessage::Head(other.clone().into());
+            node.receive_message(ValidatorId(id), Message::Safety(head));
+            assert_eq!(list_conflict_recipients(&node), []);
+        }
+        assert!(node.node.recovery.is_halted);
+    }
 }
 
 /// A verifier without the chain has nothing but the commit, which is valid on both branches.
