@@ -148,9 +148,8 @@ impl Recovery {
     pub(super) fn poll_checks(&mut self, context: &mut Context, round: Round) {
         self.heads.poll(context);
         let higher = self.heads.higher_head.as_ref().map(|(_, head)| head);
-        if let Some(head) = higher.or(self.heads.own_head.as_ref()) {
-            self.duplicates.observe_chain_time(context, head.header.timestamp_ms);
-        }
+        let head = higher.or(self.heads.own_head.as_ref());
+        self.duplicates.update_id(context, head.map_or(0, |head| head.header.timestamp_ms));
         self.duplicates.is_id_final |= self.voting_state == VotingState::Voting;
         if context.timers.poll_deadline(self.next_check_at).is_pending() {
             return;

@@ -5,8 +5,8 @@
 //! halt request for its own id, which proves that another holder of the key ran after it started. A
 //! faulty peer can therefore neither forge nor replay one, and two processes never halt each other.
 //!
-//! An id starts with the time of the process's start. Finalized timestamps raise it if the wall clock is
-//! behind, until the process votes or signs a halt request.
+//! An id starts with the time of the process's start. Finalized timestamps and the peers' clocks raise
+//! it if the wall clock is behind, until the process votes or signs a halt request.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,6 +22,8 @@ use crate::{Message, context::Context};
 const HALT_REQUEST_COST_ITEMS: usize = 64;
 /// Time from the first report of another process in which a starting one can still learn the chain's time.
 const SIGNING_DELAY_MS: u32 = 1000;
+/// A smaller change of the peers' clocks leaves the id unchanged, because a halt request names one id.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -50,6 +52,8 @@ struct PeerProcesses {
 pub(super) struct DuplicateDetector {
     pub own_process: ProcessId,
     started_at: Duration,
+    /// The time of the start according to the wall clock or, if that is later, the chain.
+    min_started_unix_ms: u64,
     /// Whether `own_process` no longer changes.
     pub is_id_final: bool,
     first_report_at: Option<Duration>,
@@ -65,16 +69,31 @@ impl DuplicateDetector {
         let own_process =
             ProcessId { started_unix_ms: context.timers.unix_ms(), nonce: context.rng.random() };
         let (started_at, peers) = (context.timers.now(), BTreeMap::new());
-        Self { own_process, started_at, is_id_final: false, first_report_at: None, peers }
+        Self {
+            own_process,
+            started_at,
+            min_started_unix_ms: own_process.started_unix_ms,
+            is_id_final: false,
+            first_report_at: None,
+            peers,
+        }
     }
 
-    /// Takes note that the chain has reached `timestamp_ms`.
-    pub fn observe_chain_time(&mut self, context: &Context, timestamp_ms: u64) {
-        if !self.is_id_final {
-            let uptime_ms = (context.timers.now() - self.started_at).as_millis() as u64;
-            let started_unix_ms = &mut self.own_process.started_unix_ms;
-            *started_unix_ms = timestamp_ms.saturating_sub(uptime_ms).max(*started_unix_ms);
+    /// Dates the start by `chain_time_ms`, and by the slowest of the peers' clocks, which also advance
+    /// during a stall. A faulty peer therefore has an effect only until an honest one replies.
+    pub fn update_id(&mut self, context: &Context, chain_time_ms: u64) {
+        if self.is_id_final || context.chain.find_own_id().is_none() {
+            return;
         }
+        let uptime_ms = (context.timers.now() - self.started_at).as_millis() as u64;
+        let min_ms = chain_time_ms.saturating_sub(uptime_ms).max(self.min_started_unix_ms);
+        let peer_time_ms = context.iter_peer_clocks().map(|(_, time_ms)| time_ms).min();
+        let estimate_ms = peer_time_ms.unwrap_or(0).saturating_sub(uptime_ms).max(min_ms);
+        let started_unix_ms = &mut self.own_process.started_unix_ms;
+        if *started_unix_ms < min_ms || started_unix_ms.abs_diff(estimate_ms) > CLOCK_TOLERANCE_MS {
+            *started_unix_ms = estimate_ms;
+        }
+        self.min_started_unix_ms = min_ms;
     }
 
     /// Tells `process` of `from` about a halt request for it, or about a process with a higher id.
@@ -97,6 +116,9 @@ impl DuplicateDetector {
         from: ValidatorId,
         process: ProcessId,
     ) {
+        if !self.is_id_final && self.first_report_at.is_none() {
+            context.send_ping(from);
+        }
         let first_report_at = *self.first_report_at.get_or_insert(context.timers.now());
         let signing_time = first_report_at + context.timers.scale_ms(SIGNING_DELAY_MS);
         self.is_id_final |= context.timers.has_passed(signing_time);

@@ -382,6 +382,23 @@ fn process_whose_clock_is_behind_dates_its_start_by_the_chain() {
 }
 
 #[test]
+fn process_whose_clock_is_behind_dates_its_start_by_the_slowest_peer_during_a_stall() {
+    let mut copy = Fixture::start_process(0, true);
+    let running = SafetyMessage::OtherProcess(ProcessId { started_unix_ms: 50_000, nonce: 0 });
+    assert_eq!(copy.receive_message(running.clone()), None);
+    // The first clock is wrong, and the last one is within the tolerance.
+    for (id, unix_ms, expected) in [(1, 900_000, 900_000), (2, 60_000, 60_000), (3, 59_500, 60_000)]
+    {
+        copy.context.peers.pings.record_ping(&copy.context.timers, ValidatorId(id), 7);
+        copy.context.handle_pong(ValidatorId(id), 7, unix_ms, None);
+        copy.poll_recovery();
+        assert_eq!(copy.recovery.duplicates.own_process.started_unix_ms, expected, "peer {id}");
+    }
+    copy.advance_clock(2000);
+    assert_eq!(copy.receive_message(running), None);
+}
+
+#[test]
 fn does_not_vote_below_a_certified_head() {
     for start_fixture in [Fixture::start_after_power_loss, Fixture::start_voting] {
         for (signer_count, is_certified) in [(2, false), (3, true)] {
