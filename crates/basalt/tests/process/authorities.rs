@@ -348,6 +348,35 @@ async fn submits_a_proposal_under_the_current_keys_and_closures() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn completion_without_key_proofs_is_never_rejected_after_the_activation_of_version_6() {
+    let init_arguments = "--block-interval-ms 200 --protocol-version 5 --recovery-delay-ms 2000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, client) = (&network.workspace, network.ledger.create_client());
+    let key = &generate_keys(workspace, &["new"])[0];
+    run_json(workspace, "account freeze 4");
+    run_json(workspace, &format!("account request-recovery 4 {key}"));
+    let recovery = network.ledger.get_account(OWNER).await.recovery.unwrap();
+    wait_until("the recovery is due", async || {
+        client.get_head_height().await.is_ok_and(|height| height >= recovery.due_height)
+            && client.get_verified_timestamp_ms() >= recovery.due_time_ms
+    })
+    .await;
+    for (name, sequence) in [("executed.json", 0), ("open.json", 1)] {
+        let options = format!("--propose {name} --sequence {sequence}");
+        run_json(workspace, &format!("account complete-recovery 4 {key} {options}"));
+        // Release 0.5.0 writes this file.
+        let mut proposal: Proposal = serde_json::from_str(&workspace.read_file(name)).unwrap();
+        proposal.key_proofs.clear();
+        workspace.write_file(name, json!(proposal).to_string());
+        run_json(workspace, &format!("proposal approve {name} --account {}", proposal.from));
+    }
+    let first_id = run_json(workspace, "proposal submit executed.json")["id"].take();
+    activate_change(&network, "change.json", "--activate-version 6").await;
+    assert_eq!(run_json(workspace, "proposal submit executed.json")["id"], first_id);
+    assert_unknown(workspace, "proposal submit open.json", "key_proofs must have the proof");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn key_change_revokes_queued_and_cosigned_approvals_for_ever() {
     let network = start_network().await;
     let (workspace, ledger) = (&network.workspace, &network.ledger);

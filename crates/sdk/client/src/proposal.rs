@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use basalt_api::{AccountResponse, OperationJson, list_new_keys, requires_key_proofs};
 use basalt_runtime::{TransactionRules, validate_transaction};
 use basalt_types::{
-    AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, Operation, ProvenKey, PublicKey,
-    ReplayKey, Sequence, Signature, Signatures, Transaction, bind_digest, ed25519::build_message,
+    AccountChange, AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, Operation, ProvenKey,
+    PublicKey, ReplayKey, Sequence, Signature, Signatures, Transaction, bind_digest,
+    ed25519::build_message,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{ClientError, Rejection, Signer};
 
 pub(crate) const PROPOSAL_VERSION: u16 = 1;
+const MISSING_KEY_PROOFS: &str = "key_proofs must have the proof of each new key";
 
 /// An account that must approve a [`Proposal`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +46,8 @@ impl Approver {
 /// its JSON is the format of a proposal file.
 ///
 /// Whoever has all approvals can execute it, once, until `valid_until_ms`. Another transaction with the
-/// same sequence number revokes them, and from protocol version 6 on so does a change of an approver's keys.
+/// same sequence number revokes them. From protocol version 6 on, so does a change of an approver's keys,
+/// except one from a single key to several, which can restore keys that were replaced under version 5.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -97,11 +100,16 @@ impl Proposal {
         validate_transaction(spec, &transaction).map_err(build_rejection)?;
         let new_keys = list_new_keys(&transaction.operation);
         let is_proved = |(&key, &proof)| ProvenKey::new(key, proof).is_some();
-        let is_exempt = self.key_proofs.is_empty() && !requires_key_proofs(spec, &transaction);
+        // Release 0.5.0 wrote none for a completion, which may have executed since.
+        let is_exempt = self.key_proofs.is_empty()
+            && matches!(
+                transaction.operation,
+                Operation::ChangeAccount { change: AccountChange::CompleteRecovery(_), .. }
+            );
         if new_keys.len() != self.key_proofs.len() && !is_exempt
             || !new_keys.iter().zip(&self.key_proofs).all(is_proved)
         {
-            return Err(build_rejection("key_proofs must have the proof of each new key"));
+            return Err(build_rejection(MISSING_KEY_PROOFS));
         }
         if !self.approvers.iter().map(|approver| approver.account).eq(transaction.list_signers()) {
             return Err(build_rejection("approvers must be the sender and then the co-signers"));
@@ -117,6 +125,17 @@ impl Proposal {
                     )));
                 }
             }
+        }
+        Ok(transaction)
+    }
+
+    /// Also checks that the proposal has the `key_proofs` that nodes require in the latest epoch.
+    pub(crate) fn verify_for_submission(&self, spec: &ChainSpec) -> Result<Transaction, Rejection> {
+        let transaction = self.verify(spec)?;
+        if self.key_proofs.len() != list_new_keys(&transaction.operation).len()
+            && requires_key_proofs(spec, &transaction)
+        {
+            return Err(build_rejection(MISSING_KEY_PROOFS));
         }
         Ok(transaction)
     }

@@ -95,7 +95,7 @@ impl Client {
             key_proofs: list_new_keys(&draft.operation).iter().filter_map(find_proof).collect(),
             approvers,
         };
-        proposal.verify(&self.spec)?;
+        proposal.verify_for_submission(&self.spec)?;
         Ok(proposal)
     }
 
@@ -223,7 +223,7 @@ impl Client {
         if state.is_frozen {
             return Err(Rejection::FrozenSender { account: from }.into());
         }
-        self.check_roles(from, &proposal.verify(&self.spec)?.operation).await?;
+        self.check_roles(from, &proposal.verify_for_submission(&self.spec)?.operation).await?;
         let recipients = proposal.list_recipients(&self.spec)?;
         if let Some(&account) = self.list_closed_accounts(&recipients).await?.first() {
             return Err(Rejection::ClosedRecipient { account }.into());
