@@ -30,17 +30,17 @@ use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope};
 /// With more items since the snapshot, the account's subtree is replayed, which takes less time.
 const MAX_APPLIED_ITEMS: usize = 1 << 16;
 
-/// The transactions of one record that can change an authority, with their execution height.
-type AuthorityChanges = (Height, Vec<(Transaction, Outcome)>);
+/// The transactions of one record that can change an authority, with their execution height and
+/// a version that counts their key changes as their chunk did.
+type AuthorityChanges = (Height, ProtocolVersion, Vec<(Transaction, Outcome)>);
 
 /// Applies `changes` of `id` to its `authority`, which is absent before its opening. Returns `None`
-/// if they contradict it, or do not determine it. A change of keys needs the `version` of its chunk.
+/// if they contradict it, or do not determine it.
 fn apply_changes(
     spec: &ChainSpec,
     id: AccountId,
     authority: &mut Option<Authority>,
-    (execution_height, transactions): &AuthorityChanges,
-    version: Option<ProtocolVersion>,
+    (execution_height, version, transactions): &AuthorityChanges,
 ) -> Option<()> {
     let nonce_height = get_last_inclusion_height(*execution_height);
     for (transaction, outcome) in transactions {
@@ -53,7 +53,7 @@ fn apply_changes(
                 Effect::Opening(public_key) => *authority = Some(Authority::new(public_key)),
                 Effect::KeyRotation(public_key) => {
                     let change = AccountChange::SetKeys(public_key.into());
-                    raise_key_generation(authority.as_mut()?, &change, version?);
+                    raise_key_generation(authority.as_mut()?, &change, *version);
                     change_authority(authority.as_mut()?, &change, ExecutionTime::default());
                 }
                 Effect::AccountChange => match &transaction.operation {
@@ -61,9 +61,7 @@ fn apply_changes(
                     Operation::ChangeAccount { change, .. }
                         if !matches!(change, AccountChange::RequestRecovery(_)) =>
                     {
-                        if change.find_keys().is_some() {
-                            raise_key_generation(authority.as_mut()?, change, version?);
-                        }
+                        raise_key_generation(authority.as_mut()?, change, *version);
                         change_authority(authority.as_mut()?, change, ExecutionTime::default());
                     }
                     _ => return None,
@@ -92,6 +90,14 @@ fn changes_authority(id: AccountId, (transaction, outcome): &(Transaction, Outco
     };
     (transaction.from == id && transaction.replay_key.get_payment_id().is_none())
         || transaction.list_postings(*outcome).any(is_change)
+}
+
+/// Returns whether `transaction` can raise a key generation.
+fn replaces_keys(transaction: &Transaction) -> bool {
+    match &transaction.operation {
+        Operation::ChangeAccount { change, .. } => change.find_keys().is_some(),
+        operation => matches!(operation, Operation::RotateKey { .. }),
+    }
 }
 
 /// Returns whether a record of `proof` above `height` can have changed the authority of `id`.
@@ -209,6 +215,10 @@ impl Gateway {
             proof.as_ref().map_or(Height(0), |one| one.account.last_record_height);
         let mut reader = RecordReader::new(self, id, Traversal::RecordPointers, NO_HEIGHTS);
         let (mut changes, mut item_count) = (Vec::new(), MAX_APPLIED_ITEMS);
+        let last_version = (self.chain.get_head())
+            .map_or(ProtocolVersion::LATEST, |head| head.view.finalized.block.header.version);
+        let is_upgraded = last_version.has(Feature::KeyGenerations)
+            && !self.spec.genesis().version.has(Feature::KeyGenerations);
         while pointer != snapshot_pointer {
             // The replica may have withheld a later snapshot, so a retry asks another.
             if Instant::now() > slow_at {
@@ -227,17 +237,17 @@ impl Gateway {
             (pointer, item_count) = (record.previous_record_height, remaining_count);
             transactions.retain(|one| one.1 == Outcome::Opened(id) || changes_authority(id, one));
             transactions.shrink_to_fit();
-            changes.push((entry.chunk.execution_height, transactions));
+            // A record lacks its version, which only a key change on an upgraded chain needs.
+            let mut version = self.spec.genesis().version;
+            if is_upgraded && transactions.iter().any(|(transaction, _)| replaces_keys(transaction))
+            {
+                let block = Box::pin(self.load_block(entry.height)).await?.block;
+                version = find_chunk_header(&block, self.spec.get_shard(id))?.version;
+            }
+            changes.push((entry.chunk.execution_height, version, transactions));
         }
         let mut authority = proof.map(|proof| proof.account.authority);
-        // A record lacks its version, which matters once the chain has activated key generations.
-        let (first_version, head) = (self.spec.genesis().version, self.chain.get_head());
-        let last_version =
-            head.map_or(ProtocolVersion::LATEST, |head| head.view.finalized.block.header.version);
-        let has_generations = |version: ProtocolVersion| version.has(Feature::KeyGenerations);
-        let version = (has_generations(first_version) == has_generations(last_version))
-            .then_some(first_version);
-        let apply_next = |changes| apply_changes(&self.spec, id, &mut authority, changes, version);
+        let apply_next = |changes| apply_changes(&self.spec, id, &mut authority, changes);
         Ok(changes.iter().rev().try_for_each(apply_next).and(authority))
     }
 

@@ -7,7 +7,9 @@ use basalt_gateway::INDEX_WINDOW_HEIGHTS;
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig, TestLedger};
 use basalt_runtime::{AccountProof, ShardState};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Height, Operation, Parameters, SecretKey, ShardId, ShardSummary};
+use basalt_types::{
+    AccountId, Height, Operation, Parameters, ProtocolVersion, SecretKey, ShardId, ShardSummary,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER};
@@ -72,9 +74,7 @@ fn format_past_path(answer: &AccountResponse) -> String {
     format!("{}?height={}", routes::format_account_path(answer.id), answer.height)
 }
 
-#[tokio::test]
-async fn past_keys_and_nonces_need_no_replay() {
-    let (cluster, answers) = build_changing_accounts().await;
+async fn assert_reads_without_replay(cluster: &Cluster, answers: &[AccountResponse]) {
     cluster.network.lock().query_log = Some(Vec::new());
     for (expected, node) in answers.iter().flat_map(|answer| [(answer, 0), (answer, OBSERVER)]) {
         assert_eq!(
@@ -88,6 +88,30 @@ async fn past_keys_and_nonces_need_no_replay() {
     assert!(
         !account_queries.is_empty() && account_queries.iter().all(|query| query.ends_with(&[1]))
     );
+}
+
+#[tokio::test]
+async fn past_keys_and_nonces_need_no_replay() {
+    let (cluster, answers) = build_changing_accounts().await;
+    assert_reads_without_replay(&cluster, &answers).await;
+}
+
+#[tokio::test]
+async fn key_changes_on_both_sides_of_the_activation_of_version_6_need_no_replay() {
+    let (mut cluster, id) = (crate::new_keys::start_version(ProtocolVersion::V5), AccountId(8));
+    let (public_key, mut answers) = (cluster.ledger.get_account(id).public_key(), Vec::new());
+    for nonce in 0..5 {
+        if nonce == 2 {
+            cluster.activate_version(ProtocolVersion::V6);
+        }
+        let rotation =
+            cluster.ledger.sign_operation(id, nonce, Operation::RotateKey { public_key });
+        cluster.finalize_block(&[rotation], &[]);
+        let answer = cluster.get_json::<AccountResponse>(0, &routes::format_account_path(id)).await;
+        answers.push(answer.unwrap());
+    }
+    assert_eq!(Vec::from_iter(answers.iter().map(|one| one.key_generation)), [0, 0, 1, 2, 3]);
+    assert_reads_without_replay(&cluster, &answers).await;
 }
 
 #[tokio::test]
