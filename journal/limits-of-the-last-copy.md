@@ -24,6 +24,6 @@ other. [A release by timeout](bug-stopped-validator-never-released.md) stays rej
 A model that tested operations then showed that the manual's own advice, to remove a node that is gone for good, never ended the error.
 
 The removal is the missing evidence. A validator that was removed, is restricted, and has not answered a node in 300 intervals of its wait is *gone*, and reads no longer
-wait for it. It is not released: if it returns, it supplies its history, like a backup that is restored later. One that has answered since its removal is
+wait for it. It is not released: if it returns, it supplies its history, like a backup that is restored later. One that has [sent anything since its removal](bug-answers-before-removal-count.md) is
 still awaited, until that node restarts or `protocol.retention_start_height` gives the heights up. The test is `restricted_validator_is_gone_only_if_it_has_never_answered`.
 The cost is that `not_retained` can precede such a return. A removal is [also refused](bug-release-ignores-longer-retention.md) where waiting could never move the copy.

@@ -19,6 +19,7 @@ impl Node {
                 if !self.recovery.is_halted && !context.is_ignored(from, &message) {
                     context.observe_message(ValidatorId(from.0), &message);
                 }
+                self.handover.observe_sender(&context.chain.head, ValidatorId(from.0));
                 self.dispatch_message(from, message)
             }
             Input::RestartNotice { from, notice } => {

@@ -15,7 +15,7 @@
 //! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
 //! admits it. So is one on which the chain had ceased to depend before the node first stored its releases,
 //! because release 0.3.0 refuses it from then on. A restriction ends once the validator supplies history.
-//! One that has never answered is *gone*: its operators have removed it in that state, so reads stop waiting for it.
+//! One that has sent nothing since its removal is *gone*: its operators have removed it in that state, so reads stop waiting for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -73,8 +73,11 @@ enum Demand {
 #[derive(Default)]
 pub(crate) struct Handover {
     answers: BTreeMap<ValidatorId, HistoryReports>,
-    /// The latest [`Message::RetentionBlocks`] of each validator, retired or not.
+    /// The latest [`Message::RetentionBlocks`] of each validator before any removal.
     retention_blocks: BTreeMap<ValidatorId, u64>,
+    /// The retired validators that have sent any message since their removal, with the retention
+    /// that they have stated since. Release 0.5.0 states none.
+    retired_senders: BTreeMap<ValidatorId, Option<u64>>,
     next_update_at: Duration,
     /// Number of consecutive updates that have waited for reports.
     update_count: u32,
@@ -130,9 +133,22 @@ impl Handover {
         self.answers.insert(from, answer);
     }
 
+    /// Must precede the handling of each message of `from`.
+    pub fn observe_sender(&mut self, head: &ChainHead, from: ValidatorId) {
+        if head.validators().config().retired.contains(&from) {
+            self.retired_senders.entry(from).or_default();
+        }
+    }
+
     pub fn handle_retention(&mut self, from: ValidatorId, block_count: u64) {
-        // An earlier report describes another window.
-        if self.retention_blocks.insert(from, block_count).is_some_and(|old| old != block_count) {
+        if let Some(retention_blocks) = self.retired_senders.get_mut(&from) {
+            *retention_blocks = Some(block_count);
+        } else if self
+            .retention_blocks
+            .insert(from, block_count)
+            .is_some_and(|old| old != block_count)
+        {
+            // An earlier report describes another window.
             self.answers.remove(&from);
         }
     }
@@ -145,7 +161,7 @@ impl Handover {
         confirming: &[ValidatorId],
     ) -> bool {
         let mut block_counts = confirming.iter().filter_map(|id| self.retention_blocks.get(id));
-        let copy_blocks = self.retention_blocks.get(&retired).copied().unwrap_or(u64::MAX);
+        let copy_blocks = self.retired_senders.get(&retired).copied().flatten().unwrap_or(u64::MAX);
         head.height().saturating_sub(copy_blocks) > head.find_retirement_height(retired)
             || block_counts.any(|&block_count| keeps_copy(block_count, copy_blocks))
     }
@@ -176,7 +192,7 @@ impl Handover {
                             != self.list_unconfirmed_history(&head, validator, Demand::Windows);
                     dependencies.access =
                         if is_source { Access::SupplyOnly } else { Access::Refused };
-                    dependencies.is_gone = !self.retention_blocks.contains_key(&validator)
+                    dependencies.is_gone = !self.retired_senders.contains_key(&validator)
                         && self.wait_counts[&validator] >= MIN_UPDATES_BEFORE_RESTRICTION;
                 }
             }

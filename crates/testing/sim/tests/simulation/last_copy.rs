@@ -596,6 +596,48 @@ fn restricted_validator_is_gone_only_if_it_has_never_answered() -> TestResult {
     Ok(())
 }
 
+/// Removes `validator` from a network that prunes, and returns whether `node` then counts it as gone.
+fn is_gone_after_removal(
+    simulation: &mut Simulation,
+    node: PeerId,
+    validator: ValidatorId,
+) -> Result<bool, Violation> {
+    simulation.apply_change(vec![Edit::RemoveValidator { validator }])?;
+    simulation.run_until(600 * SECOND, |state| {
+        let retirements = state.get_retirements(node);
+        retirements.is_some_and(|one| one.get_access(validator) != Access::Full)
+    })?;
+    assert_eq!(count_releases(simulation, validator), 0);
+    Ok(simulation.get_retirements(node).unwrap().0[&validator].is_gone)
+}
+
+#[test]
+fn answers_before_its_removal_neither_release_a_validator_nor_keep_it_awaited() -> TestResult {
+    let mut scenario = build_scenario(8, 2);
+    scenario.config.retention_blocks = Some(1000);
+    let mut simulation = start_simulation(scenario)?;
+    let [earlier, stopped] = [0, 1].map(ValidatorId);
+    simulation.apply_change(vec![Edit::RemoveValidator { validator: earlier }])?;
+    simulation.run_until(300 * SECOND, |state| count_releases(state, earlier) > 0)?;
+    simulation.inject_lasting_fault(POWER_LOSS, vec![stopped.into()]);
+    assert!(is_gone_after_removal(&mut simulation, PeerId(2), stopped)?);
+    Ok(())
+}
+
+#[test]
+fn running_validator_that_states_no_retention_is_not_gone() -> TestResult {
+    let mut scenario = build_scenario(8, 2);
+    scenario.config.retention_blocks = Some(1000);
+    let (mut simulation, validator) = (start_simulation(scenario)?, ValidatorId(0));
+    // Release 0.5.0 lacks this message.
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_dropped = from == validator.into() && matches!(message, Message::RetentionBlocks(_));
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    assert!(!is_gone_after_removal(&mut simulation, PeerId(2), validator)?);
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn history_outlasts_the_disks_of_all_replicas_without_an_archive_or_a_backup() {
