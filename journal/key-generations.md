@@ -13,11 +13,11 @@
 **Attacks on the counter.**
 
 - *A return without a count.* Only the step from one key to several is exempt. Any cycle of keys also has a step that leaves several keys or installs one. The exemption keeps generation 0, and so the digest of 0.5.0, for an account that has set up its keys once.
-- *Activation.* Keys that left under version 5 can return by the exempt step. So the SDK calls approvals revoked only if the generation has risen, and otherwise blocked.
+- *Activation.* Keys that left under version 5 can return by the exempt step. So the SDK calls approvals revoked only if the generation has risen, and otherwise blocked. A model that tested the upgrade showed that the manual promised more, and that `submit` calls a single key's approvals blocked after that step, although they never return. Both stay open, because removing the exemption changes a validity rule and stops 0.5.0 from signing for new key sets. `keys_that_left_under_version_5_return_without_their_approvals` is expected to fail.
 - *A change in the same chunk.* The generation is part of the resolved signing keys, which the builder and the forwarded fingerprint compare, so an honest chunk never has a stale approval. Validators resolve it from the witness.
 - *A proposal file with a future generation.* Its approvals start to count at a later change, as those for future keys always did. `proposal show` prints the number.
 - *A race.* A co-signer's state can be newer than the sender's, with the execution between them. The SDK reads the sequence number again before it reports a revocation.
 - *A restart* undoes counts, but voids every earlier signature.
 - *Payment ids and nonces* are not covered. Their signatures expire within `max_expiry_blocks`, and the SDK waits that long before it rejects one.
 
-**Cost.** A program that signs sequences itself must add the generation. A record has no version, so on a chain that was upgraded to version 6, a past read across a key change replays the account's subtree.
+**Cost.** A program that signs sequences itself must add the generation. A record has no version, so on a chain that was upgraded to version 6, a past read across a key change [reads that block](bug-activation-ends-past-reads.md).

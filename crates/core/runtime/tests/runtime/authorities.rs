@@ -220,6 +220,25 @@ fn keys_that_return_do_not_revive_approvals() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn keys_that_left_under_version_5_return_without_their_approvals() {
+    let mut fixture = TestLedger::from_version(&Default::default(), ProtocolVersion::V5);
+    let (public_key, (keys, set)) = (fixture.get_account(OWNER).public_key(), create_keys(3));
+    assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone())), APPLIED);
+    let replay_key = ReplayKey::Sequence(Sequence { number: 0, valid_until_ms: 600_000 });
+    let transfer =
+        Transaction { replay_key, ..build_next(&fixture, OWNER, build_transfer(OTHER, 5)) };
+    let approved = fixture.sign_with_key_set(transfer, &set, &keys);
+    let rotation = build_next(&fixture, OWNER, Operation::RotateKey { public_key });
+    let rotation = fixture.sign_with_key_set(rotation, &set, &keys);
+    assert_eq!(fixture.advance(&[rotation])[0].chunk.body.outcomes, [APPLIED]);
+    Arc::make_mut(&mut fixture.context.ledger).activate_version(ProtocolVersion::V6);
+    assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set)), APPLIED);
+    let outcomes = fixture.advance(&[approved]).remove(0).chunk.body.outcomes;
+    assert_eq!(outcomes, [], "known issue: the step from one key to several revives approvals");
+}
+
+#[test]
 fn a_lower_threshold_does_not_complete_partial_approvals() {
     let (mut fixture, (keys, set)) = (start_ledger(), create_keys(3));
     assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone())), APPLIED);
