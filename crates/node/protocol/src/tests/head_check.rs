@@ -270,3 +270,17 @@ fn header_that_a_restore_has_replaced_before_version_5_does_not_verify() {
     let result = node.node.head().spec().verify_commit(&replaced.header, &replaced.commit);
     assert!(result.is_err(), "known issue: the replaced header verifies");
 }
+
+/// Its commit alone does not distinguish that header from a block that the validators have lost.
+#[test]
+#[should_panic(expected = "known issue")]
+fn higher_and_later_head_of_a_replaced_branch_does_not_suspend_voting() {
+    let (mut node, [_, mut replaced]) = start_on_branch(None, [1000, 6000]);
+    replaced.header.height = HEIGHT.saturating_add(2);
+    replaced.commit = sign_commit(node.node.head().spec(), &replaced.header);
+    node.receive_message(ValidatorId(8), Message::Safety(SafetyMessage::Head(replaced.into())));
+    node.advance_time(Duration::from_secs(11));
+    let is_suspended = (node.actions.iter())
+        .any(|action| matches!(action, Action::Report(Event::FinalizedBlocksMissing { .. })));
+    assert!(!is_suspended, "known issue: the validator waits for the replaced blocks");
+}
