@@ -19,7 +19,6 @@ impl Node {
                 if !self.recovery.is_halted && !context.is_ignored(from, &message) {
                     context.observe_message(ValidatorId(from.0), &message);
                 }
-                self.handover.observe_sender(&context.chain.head, ValidatorId(from.0));
                 self.dispatch_message(from, message)
             }
             Input::RestartNotice { from, notice } => {
@@ -69,6 +68,7 @@ impl Node {
 
     pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
         let context = &mut self.context;
+        self.handover.observe_sender(&context.chain.head, ValidatorId(peer.0));
         if self.recovery.is_halted || context.is_ignored(peer, &message) {
             return;
         }

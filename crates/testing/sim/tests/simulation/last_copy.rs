@@ -607,7 +607,6 @@ fn is_gone_after_removal(
         let retirements = state.get_retirements(node);
         retirements.is_some_and(|one| one.get_access(validator) != Access::Full)
     })?;
-    assert_eq!(count_releases(simulation, validator), 0);
     Ok(simulation.get_retirements(node).unwrap().0[&validator].is_gone)
 }
 
@@ -621,6 +620,7 @@ fn answers_before_its_removal_neither_release_a_validator_nor_keep_it_awaited() 
     simulation.run_until(300 * SECOND, |state| count_releases(state, earlier) > 0)?;
     simulation.inject_lasting_fault(POWER_LOSS, vec![stopped.into()]);
     assert!(is_gone_after_removal(&mut simulation, PeerId(2), stopped)?);
+    assert_eq!(count_releases(&simulation, stopped), 0);
     Ok(())
 }
 
@@ -635,6 +635,9 @@ fn running_validator_that_states_no_retention_is_not_gone() -> TestResult {
         (!is_dropped).then_some(Duration::ZERO)
     }));
     assert!(!is_gone_after_removal(&mut simulation, PeerId(2), validator)?);
+    // Only its own node receives its retention, as a local message.
+    assert!(simulation.get_retirements(validator.into()).unwrap().is_released(validator));
+    assert_eq!(count_releases(&simulation, validator), 1);
     Ok(())
 }
 
