@@ -21,3 +21,9 @@ The tests are `crates/node/gateway/src/access/token/tests.rs` and `removes_only_
 - No leeway for `nbf` would refuse fresh tokens whenever the issuer's clock is slightly ahead, because many issuers set it to their current time.
 
 A node of release 0.5.0 still refuses a file with an unknown member or key type, so add those only after the upgrade.
+
+**Found afterwards** by a model that tested these fixes on processes:
+
+- With the shorter leeway, a gateway whose clock was 30 s behind refused fresh tokens finally. `nbf` now counts by the later of the wall clock and the chain time. Requiring both would refuse every
+  fresh token while the chain time catches up after a halt. A clock that is far ahead still starts a token early, and fails `/readyz`. Test: `token_starts_once_the_chain_time_has_reached_its_nbf`.
+- With 32 zero bytes as an Ed25519 key, anybody could sign tokens, as in 0.5.0. A key without prime order is now skipped. Test: `skips_unusable_keys_and_keeps_unknown_members`.

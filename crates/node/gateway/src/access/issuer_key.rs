@@ -3,6 +3,7 @@
 //! `jsonwebtoken` lacks ES512 and does not validate a key, so this uses its cryptographic library.
 
 use aws_lc_rs::signature::{self, ParsedPublicKey, RsaParameters, RsaPublicKeyComponents};
+use basalt_types::PublicKey;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde_json::Value;
 
@@ -36,7 +37,11 @@ fn parse_public_keys(jwk: &Value) -> Option<Vec<(&'static str, ParsedPublicKey)>
         || Some([vec![UNCOMPRESSED_POINT_TAG], decode_member("x")?, decode_member("y")?].concat());
     let (name, algorithm, bytes): (_, &'static dyn signature::VerificationAlgorithm, _) =
         match (jwk["kty"].as_str()?, jwk["crv"].as_str()) {
-            ("OKP", Some("Ed25519")) => ("EdDSA", &signature::ED25519, decode_member("x")?),
+            ("OKP", Some("Ed25519")) => {
+                // Anybody can sign for a point of small order, such as a placeholder of zeros.
+                let key = PublicKey(decode_member("x")?.try_into().ok()?);
+                ("EdDSA", &signature::ED25519, key.has_prime_order().then_some(key.0.to_vec())?)
+            }
             ("EC", Some("P-256")) => {
                 ("ES256", &signature::ECDSA_P256_SHA256_FIXED, decode_point()?)
             }
@@ -66,9 +71,8 @@ impl IssuerKey {
     /// Returns a key for each algorithm that `jwk` permits, and none if it is unsupported or malformed.
     pub fn parse_jwk(jwk: &Value) -> Vec<Self> {
         let may_verify = (jwk["use"].is_null() || jwk["use"] == "sig")
-            && jwk["key_ops"]
-                .as_array()
-                .is_none_or(|names| names.iter().any(|name| name == "verify"));
+            && (jwk["key_ops"].is_null()
+                || jwk["key_ops"].as_array().is_some_and(|names| names.contains(&"verify".into())));
         let required_algorithm = jwk["alg"].as_str().map(normalize_algorithm);
         let id = jwk["kid"].as_str().map(str::to_owned);
         (parse_public_keys(jwk).into_iter().flatten())

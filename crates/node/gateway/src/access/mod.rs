@@ -71,12 +71,13 @@ impl Caller {
         }
     }
 
-    /// Fails once the token has expired or is revoked.
+    /// Fails before either clock has reached the token's start, and once it has expired or is revoked.
     pub fn check_validity(&self, gateway: &Gateway) -> Result<(), Problem> {
         let Self::Holder(access, grant) = self else { return Ok(()) };
         let (policy, clock) = (access.get_policy()?, TokenClock::from_gateway(gateway));
         let [earlier, later] =
             [u64::min, u64::max].map(|select| select(clock.chain_seconds, clock.wall_seconds));
+        grant.check_start(later)?;
         policy.check_grant(grant, earlier)?;
         if grant.claims.expiry_unix_seconds > later {
             return Ok(());

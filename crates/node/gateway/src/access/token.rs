@@ -1,7 +1,7 @@
 //! Access tokens: JSON Web Tokens (RFC 7519), and the file that names their issuers and revocations.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt::Display, sync::Arc, time::UNIX_EPOCH};
+use std::{fmt::Display, sync::Arc};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_types::{AccountId, Hash};
@@ -185,6 +185,18 @@ pub enum AccessFileError {
 pub(crate) struct Grant {
     pub claims: Claims,
     issuer: Arc<IssuerKey>,
+    /// The claim `nbf`.
+    start_unix_seconds: Option<f64>,
+}
+
+impl Grant {
+    pub(super) fn check_start(&self, unix_seconds: u64) -> Result<(), Problem> {
+        let max_start_seconds = unix_seconds as f64 + NOT_BEFORE_LEEWAY_SECONDS;
+        if self.start_unix_seconds.is_some_and(|start| start > max_start_seconds) {
+            return Err(build_token_problem("is not yet valid"));
+        }
+        Ok(())
+    }
 }
 
 /// Decides which tokens are valid.
@@ -234,6 +246,7 @@ impl TokenPolicy {
     /// Returns the claims of `token` if it is valid at `unix_seconds`.
     pub fn verify_claims(&self, token: &[u8], unix_seconds: u64) -> Result<Claims, Problem> {
         let grant = self.verify_token(token)?;
+        grant.check_start(unix_seconds)?;
         self.check_grant(&grant, unix_seconds).map(|()| grant.claims)
     }
 
@@ -257,11 +270,7 @@ impl TokenPolicy {
         {
             return Err(build_token_problem("is for another chain"));
         }
-        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        if nbf.is_some_and(|start| start > unix_seconds + NOT_BEFORE_LEEWAY_SECONDS) {
-            return Err(build_token_problem("is not yet valid"));
-        }
-        Ok(Grant { claims: token.parse_claims()?, issuer: issuer.clone() })
+        Ok(Grant { claims: token.parse_claims()?, issuer: issuer.clone(), start_unix_seconds: nbf })
     }
 
     /// Checks what can change after a token's verification.

@@ -433,6 +433,24 @@ async fn wrong_clock_revives_no_token_and_refuses_none_finally() {
 }
 
 #[tokio::test]
+async fn token_starts_once_the_chain_time_has_reached_its_nbf() {
+    use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+
+    let mut server = Server::start().await;
+    let (audience, now) = (server.cluster.spec().chain_id().to_string(), read_wall_seconds());
+    let claims =
+        serde_json::json!({"aud": audience, "sub": "a", "nbf": now + 600, "exp": now + 3600});
+    let parts = [r#"{"alg":"EdDSA"}"#, &claims.to_string()].map(|part| BASE64.encode(part));
+    let key = aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
+    let message = parts.join(".");
+    let token = format!("{message}.{}", BASE64.encode(key.sign(message.as_bytes())));
+    for (chain_offset, expected) in [(0, Some(Unauthenticated)), (600, None)] {
+        server.set_chain_time(chain_offset);
+        assert_eq!(server.get_path(routes::HEAD, &token).await, expected);
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn accepts_a_fresh_token_while_the_chain_time_is_ahead() {
     let mut server = Server::start().await;

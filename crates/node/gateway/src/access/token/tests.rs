@@ -47,7 +47,7 @@ fn accepts_a_fractional_expiry_and_foreign_roles() {
 
 #[test]
 fn checks_the_header_the_audience_and_the_start() {
-    let (now, chain_id) = (UNIX_EPOCH.elapsed().unwrap().as_secs(), Hash::default().to_string());
+    let (now, chain_id) = (0, Hash::default().to_string());
     let header = || json!({"alg": "EdDSA"});
     for (header, changes, expected) in [
         (json!({"alg": "Ed25519"}), json!({}), true),
@@ -100,6 +100,7 @@ fn uses_an_rsa_key_only_for_its_declared_purpose() {
         ("use", json!("enc"), false),
         ("key_ops", json!(["verify"]), true),
         ("key_ops", json!(["encrypt"]), false),
+        ("key_ops", json!("encrypt"), false),
         ("alg", json!("RS256"), true),
         ("alg", json!("PS256"), false),
         ("alg", json!("RSA-OAEP"), false),
@@ -117,6 +118,7 @@ fn skips_unusable_keys_and_keeps_unknown_members() {
     for jwk in [
         json!({"kty": "OKP", "crv": "Ed448", "x": encode_base64([1; 57])}),
         json!({"kty": "OKP", "crv": "Ed25519", "x": encode_base64([1; 31])}),
+        json!({"kty": "OKP", "crv": "Ed25519", "x": encode_base64([0; 32])}),
         json!({"kty": "EC", "crv": "P-256", "x": encode_base64([1; 32]), "y": encode_base64([1; 32])}),
         json!({"kty": "RSA", "n": encode_base64([255; 128]), "e": "AQAB"}),
         json!({"kty": "AKP", "alg": "ML-DSA-44"}),
