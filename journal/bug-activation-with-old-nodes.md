@@ -14,7 +14,10 @@ A known issue, reproduced by a model that tested those: 44% of stake had install
 five-sixths of stake and three replicas of each shard, or two-thirds if forced. The refusal names the outdated validators. `propose` and `submit` both get it.
 Releases 0.4.0 and 0.5.0 lack the check, so the client sends them no activation.
 
-**Limits.** It is no validity rule: the commands of 0.5.0 can still send an activation to a node of 0.5.0. A node knows nothing about a validator to which it has not connected since its start.
+**Limits.** It is no validity rule: the commands of 0.5.0 can still send an activation to a node of 0.5.0.
+
+**Second attempt.** The first fix counted a validator as upgraded if the node had not connected to it since its start. Another model halted a chain through such a gateway.
+Those validators now count as unready, and the refusal is the retryable `node_behind`. A gateway that too few validators allow therefore cannot submit an activation.
 
 **Tests.** `activates_a_version_only_once_enough_running_nodes_support_it` and `sends_no_activation_to_a_release_that_does_not_check_the_running_nodes`.
 

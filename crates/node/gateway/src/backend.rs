@@ -44,7 +44,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns a number that changes with each new connection to `peer`, if one is open.
     fn get_connection_id(&self, peer: PeerId) -> Option<u64>;
 
-    /// Returns the last protocol version of `peer`, if its latest connection has shown an earlier release.
+    /// Returns the last protocol version of `peer`, as its latest connection has shown it.
     fn find_last_version(&self, peer: PeerId) -> Option<ProtocolVersion>;
 
     /// Returns whether a connection to `peer` is open.

@@ -10,7 +10,9 @@ use basalt_api::{
     ReadQuery, ValidatorJson, ValidatorListResponse, routes, schema,
 };
 use basalt_chain::{ChainHead, ONLINE_WINDOW_BLOCKS};
-use basalt_types::{Change, ChangeError, Edit, ShardId, SignedChange, ValidatorId};
+use basalt_types::{
+    Change, ChangeError, Edit, ProtocolVersion, ShardId, SignedChange, ValidatorId,
+};
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Query};
@@ -149,8 +151,8 @@ pub(super) async fn submit_change(
     Ok(format.build_response(response, |response| response))
 }
 
-/// Fails if `change` activates a version that some validators' nodes lack, and the other online validators
-/// are too few for it. An approval shows only the release of the command that has signed it.
+/// Fails if `change` activates a version that some validators' nodes lack or may lack, and the other online
+/// validators are too few for it. An approval shows only the release of the command that has signed it.
 fn check_running_releases(
     gateway: &Gateway,
     head: &ChainHead,
@@ -158,20 +160,32 @@ fn check_running_releases(
 ) -> Result<(), Problem> {
     for edit in &change.edits {
         let &Edit::ActivateVersion { version, .. } = edit else { continue };
-        let is_outdated = |id: &ValidatorId| {
-            let last_version = gateway.backend.find_last_version((*id).into());
-            last_version.is_some_and(|last| u16::from(last) < version)
-        };
-        let outdated = Vec::from_iter(head.validators().iter_validators().filter(is_outdated));
-        let is_ready = |id: &ValidatorId| head.state().is_online(*id) && !outdated.contains(id);
-        if !outdated.is_empty()
-            && head.state().check_ready_validators(head.spec(), change, is_ready).is_err()
-        {
-            let ids = Vec::from_iter(outdated.iter().map(ToString::to_string)).join(", ");
-            let detail = format!(
-                "too few running nodes support version {version}; upgrade and restart these validators: {ids}"
-            );
-            return Err(Problem::new(ErrorCode::InvalidChange, detail));
+        let (mut outdated, mut unknown) = (Vec::new(), Vec::new());
+        for id in head.validators().iter_validators().filter(|&id| gateway.validator != Some(id)) {
+            match gateway.backend.find_last_version(id.into()) {
+                Some(last) if u16::from(last) < version.min(ProtocolVersion::LATEST.into()) => {
+                    outdated.push(id);
+                }
+                Some(_) => {}
+                None => unknown.push(id),
+            }
+        }
+        let mut unready = Vec::new();
+        for (ids, code, advice) in [
+            (outdated, ErrorCode::InvalidChange, "upgrade and restart"),
+            (unknown, ErrorCode::NodeBehind, "use a node that has connected to"),
+        ] {
+            unready.extend_from_slice(&ids);
+            let is_ready = |id: &ValidatorId| head.state().is_online(*id) && !unready.contains(id);
+            if !ids.is_empty()
+                && head.state().check_ready_validators(head.spec(), change, is_ready).is_err()
+            {
+                let ids = Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ");
+                let detail = format!(
+                    "too few running nodes are known to support version {version}; {advice} these validators: {ids}"
+                );
+                return Err(Problem::new(code, detail));
+            }
         }
     }
     Ok(())

@@ -39,8 +39,8 @@ pub struct Network {
     pub allowed_observers: Vec<usize>,
     /// The number of times that each node has reconnected.
     pub reconnection_counts: BTreeMap<usize, u64>,
-    /// The last protocol version of each node that runs an earlier release.
-    pub last_versions: BTreeMap<usize, basalt_types::ProtocolVersion>,
+    /// The last protocol version of each node that runs an earlier release, or `None` if it has never connected.
+    pub last_versions: BTreeMap<usize, Option<basalt_types::ProtocolVersion>>,
     pub barrier_height: Option<Height>,
     pub is_stalled: bool,
     pub barrier_count: usize,
@@ -133,7 +133,8 @@ impl Backend for TestBackend {
     }
 
     fn find_last_version(&self, peer: PeerId) -> Option<basalt_types::ProtocolVersion> {
-        self.network.lock().last_versions.get(&peer.as_index()).copied()
+        let version = self.network.lock().last_versions.get(&peer.as_index()).copied();
+        version.unwrap_or(Some(basalt_types::ProtocolVersion::LATEST))
     }
 
     fn get_connection_id(&self, peer: PeerId) -> Option<u64> {

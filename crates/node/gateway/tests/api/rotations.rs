@@ -208,7 +208,7 @@ async fn activates_a_version_only_once_enough_running_nodes_support_it() {
         (&[1, 3, 4], true, Some("validators: 1, 3, 4")),
     ] {
         cluster.network.lock().last_versions =
-            outdated_nodes.iter().map(|&node| (node, ProtocolVersion::V5)).collect();
+            outdated_nodes.iter().map(|&node| (node, Some(ProtocolVersion::V5))).collect();
         for node in NODES {
             let edits = vec![Edit::ActivateVersion { version: 6, is_forced }];
             match (check_change(&cluster, node, "", edits).await, expected_suffix) {
@@ -218,4 +218,10 @@ async fn activates_a_version_only_once_enough_running_nodes_support_it() {
             }
         }
     }
+    cluster.network.lock().last_versions = [(2, None)].into();
+    let edits = |is_forced| vec![Edit::ActivateVersion { version: 6, is_forced }];
+    let problem = check_change(&cluster, 0, "", edits(false)).await.unwrap_err();
+    assert!(problem.retryable && problem.detail.ends_with("validators: 2"), "{problem:?}");
+    check_change(&cluster, 0, "", edits(true)).await.unwrap();
+    check_change(&cluster, 2, "", edits(false)).await.unwrap();
 }
