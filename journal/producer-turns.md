@@ -51,3 +51,6 @@ With two candidates, each producer competes instead of waiting. None of this was
 `turns.rs` of the simulator runs five producer attacks with one faulty replica in one to four regions under versions 5 and 6, beside slow disks, with a quarter of stake stopped, and with two colluders. It requires
 every transfer that an honest replica accepted to execute within 7 blocks, or 14 with colluders. The attack `withheld-certificates` turned out to make nobody wait, because other aggregators deliver the
 certificate, so two further tests drop half of the endorsements instead.
+
+`body_enters_each_region_once_and_no_replica_has_to_fetch_it` failed on 11 of 40 seeds with the new order, against 1 with the old. Most of those were the body of block 3, which is sent before the test starts to observe, so it now
+counts only the six heights that it measures. A block overtakes a body under either order: 32 seeds of 24 blocks had 11 fetched bodies under version 5, and 6 under version 6.

@@ -195,6 +195,8 @@ fn producer_repairs_a_region_whose_standbys_fail_too() -> TestResult {
 #[test]
 fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
     let mut simulation = start_network(usize::MAX)?;
+    // The bodies of this height may have been sent before the interceptor is set.
+    let start_height = simulation.head().height();
     let mut segment_senders = BTreeSet::new();
     let crossing_counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
     let shared_counts = crossing_counts.clone();
@@ -205,7 +207,9 @@ fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
             segment_senders.insert((from, *height, part.manifest.shard));
         }
         // A producer of segments sends its successor one early copy. Any other answers a request.
-        if let Message::Chunks(chunks) = message {
+        if let Message::Chunks(chunks) = message
+            && chunks.iter().any(|chunk| chunk.header.height > start_height)
+        {
             assert!(segment_senders.remove(&(
                 from,
                 chunks[0].header.height,
@@ -214,6 +218,7 @@ fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
         }
         if let Message::Multicast { multicast, .. } = message
             && matches!(multicast.content, MulticastContent::Chunk { .. })
+            && multicast.height > start_height
         {
             *shared_counts.borrow_mut().entry((multicast.height, multicast.shard)).or_default() +=
                 usize::from(from.0 % 4 != to.0 % 4);
