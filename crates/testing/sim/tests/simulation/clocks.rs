@@ -807,8 +807,44 @@ fn chain_with_long_blocks_resumes_within_three_intervals_of_a_restart_at_height_
     simulation.run_until(180 * SECOND, |state| state.blocks().len() == 2).map(drop)
 }
 
+/// Number of blocks after which a validator gives up its held time. It counts neither the first block after
+/// a halt nor one that follows its parent within half a block interval.
+const LAGGING_BLOCK_COUNT: u32 = 8;
+/// Half a block interval, and a margin for the delivery of commits.
+const MIN_COUNTED_BLOCK_GAP: Duration = Duration::from_millis(550);
+
 #[test]
 fn running_minority_gives_up_a_lead_that_the_restarted_validators_refuse() -> TestResult {
+    let mut simulation = halt_majority_with_lead()?;
+    // The delay makes every block count, whichever rounds fail.
+    simulation.set_interceptor(build_filter(|_, _, message| match message {
+        Message::AtHeight(_, HeightMessage::Vote(signed))
+            if matches!(signed.vote.kind, VoteKind::Precommit(_)) =>
+        {
+            Some(MIN_COUNTED_BLOCK_GAP)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    finalize_blocks(&mut simulation, 1 + LAGGING_BLOCK_COUNT)?;
+    simulation.set_interceptor(None);
+    check_minority_proposals(&mut simulation)
+}
+
+#[test]
+fn running_minority_gives_up_a_lead_while_blocks_catch_up_with_the_schedule() -> TestResult {
+    let mut simulation = halt_majority_with_lead()?;
+    let mut parent_time = finalize_blocks(&mut simulation, 1)?[0].finalized_at;
+    let mut counted_block_count = 0;
+    while counted_block_count < LAGGING_BLOCK_COUNT {
+        let time = finalize_blocks(&mut simulation, 1)?[0].finalized_at;
+        counted_block_count += u32::from(time - parent_time >= MIN_COUNTED_BLOCK_GAP);
+        parent_time = time;
+    }
+    check_minority_proposals(&mut simulation)
+}
+
+/// Returns a network whose chain time was 600 s ahead, at the end of a 110 s outage of validators 0 to 4.
+fn halt_majority_with_lead() -> Result<Simulation, Violation> {
     let mut scenario =
         Scenario { time_confirmation_start: Duration::MAX, ..Scenario::new(get_seed(), 7, 2) };
     scenario.workload.requests_per_second = 0;
@@ -817,9 +853,14 @@ fn running_minority_gives_up_a_lead_that_the_restarted_validators_refuse() -> Te
     scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
     let mut simulation = Simulation::new(scenario);
     simulation.run_for(30 * SECOND)?;
-    restart_validators(&mut simulation, 5, 110 * SECOND)?;
-    finalize_blocks(&mut simulation, 5)?;
-    let blocks = finalize_blocks(&mut simulation, 40)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), (0..5).map(PeerId), 110 * SECOND);
+    simulation.run_for(110 * SECOND)?;
+    Ok(simulation)
+}
+
+/// Checks that the next 40 blocks are final in round 0, and that validator 5 or 6 proposes one.
+fn check_minority_proposals(simulation: &mut Simulation) -> TestResult {
+    let blocks = finalize_blocks(simulation, 40)?;
     assert!(blocks.iter().all(|record| record.finalized.commit.round.0 == 0));
     assert!(blocks.iter().any(|record| record.finalized.block.header.proposer.0 >= 5));
     Ok(())

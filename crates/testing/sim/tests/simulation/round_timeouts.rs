@@ -184,18 +184,26 @@ fn rounds_with_timely_proposals_and_no_votes_take_at_most_three_seconds() -> Tes
 }
 
 /// Three validators restart while four others cast only timeout votes, so rounds advance and no
-/// block is final until the three resume.
+/// block is final until the three resume. The timeout votes of `resumed_round` are dropped, so only
+/// their votes in that round can finalize the block, however late in the round they resume.
 #[test]
 fn resumed_validators_vote_in_a_round_that_started_after_their_restart() -> TestResult {
     let mut simulation = start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 2))?;
-    let restarted = [4, 5, 6].map(PeerId);
+    let resumed_round = Round(3);
+    // With a proposal in each round, the start time of `resumed_round` does not depend on the seed.
+    let get_proposer = |round| PeerId::from(simulation.head().duties().get_proposer(Round(round)));
+    let proposers: Vec<_> = (0..=resumed_round.0).map(get_proposer).collect();
+    let restarted: Vec<_> =
+        (4..VALIDATOR_COUNT).map(PeerId).filter(|node| !proposers.contains(node)).take(3).collect();
     let latest_round = Rc::new(RefCell::new(Round(0)));
     let shared_round = latest_round.clone();
     simulation.set_interceptor(build_filter(move |from, _, message| match message {
-        Message::AtHeight(_, HeightMessage::Vote(signed))
-            if from.0 < 4 && signed.vote.kind != VoteKind::Timeout =>
-        {
-            None
+        Message::AtHeight(_, HeightMessage::Vote(signed)) => {
+            let is_dropped = match signed.vote.kind {
+                VoteKind::Timeout => signed.vote.round >= resumed_round,
+                _ => from.0 < 4,
+            };
+            (!is_dropped).then_some(Duration::ZERO)
         }
         Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) => {
             shared_round.replace_with(|&mut round| round.max(proposal.round));
@@ -204,14 +212,18 @@ fn resumed_validators_vote_in_a_round_that_started_after_their_restart() -> Test
         Message::HeadReply(_) if from.0 < 4 => None,
         _ => Some(Duration::ZERO),
     }));
-    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), restarted, SECOND / 2);
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), restarted.clone(), SECOND / 2);
     simulation.run_for(SECOND)?;
-    simulation.run_until(10 * SECOND, |state| {
-        let is_voting = |&node| state.get_status(node).unwrap().voting_state == VotingState::Voting;
-        restarted.iter().all(is_voting)
-    })?;
-    let resumed_round = *latest_round.borrow();
-    assert!(resumed_round > Round(1), "resumed_round {resumed_round}");
+    let count_voting_validators = |state: &Simulation| {
+        let is_voting =
+            |&&node: &&PeerId| state.get_status(node).unwrap().voting_state == VotingState::Voting;
+        restarted.iter().filter(is_voting).count()
+    };
+    let deadline = simulation.now() + 10 * SECOND;
+    simulation.run_until(10 * SECOND, |_| *latest_round.borrow() == resumed_round)?;
+    assert_eq!(count_voting_validators(&simulation), 0);
+    simulation
+        .run_until(deadline - simulation.now(), |state| count_voting_validators(state) == 3)?;
     assert_eq!(finalize_blocks(&mut simulation, 1)?[0].finalized.commit.round, resumed_round);
     Ok(())
 }
