@@ -4,7 +4,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_chain::{ChainHead, Duties};
 use basalt_kernel::Identity;
-use basalt_types::{ChainSpec, FinalizedBlock, Height, PeerId, ShardId, ValidatorId, ValidatorSet};
+use basalt_types::{
+    ChainSpec, FinalizedBlock, Height, MAX_INCLUSION_DELAY_BLOCKS, PeerId, ShardId, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::chunk::EndorsementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
@@ -157,11 +160,22 @@ impl HeightContext {
 
     /// Returns whether this height's chunk of `shard` yields to an earlier one of `producer`.
     ///
-    /// It never yields to the replica whose turn is next, which could otherwise cancel all turns but its
+    /// It does not yield to the replica whose turn is next, which could otherwise cancel all turns but its
     /// own. Colluding replicas could too, so a run of displacements ends unless the load explains it.
+    ///
+    /// Under load, demotions shift the schedule in most blocks and often give an honest `producer` the
+    /// next turn once. That turn then counts only if the current schedule also has the earlier one.
     pub fn may_displace_turn(&self, shard: ShardId, producer: ValidatorId) -> bool {
-        self.head.duties().find_backup_producer(shard) != Some(producer)
-            && (self.is_loaded() || self.has_timely_chunk(shard, MAX_DISPLACEMENT_RUN_BLOCKS))
+        let duties = self.head.duties();
+        let has_next_turn = duties.find_backup_producer(shard) == Some(producer);
+        if !self.is_loaded() {
+            return !has_next_turn && self.has_timely_chunk(shard, MAX_DISPLACEMENT_RUN_BLOCKS);
+        }
+        let has_earlier_turn = |delay_blocks: u8| {
+            let height = Height(self.height().0.saturating_sub(delay_blocks.into()));
+            duties.predict_chunk_producer(shard, height) == producer
+        };
+        !(has_next_turn && (1..=MAX_INCLUSION_DELAY_BLOCKS).any(has_earlier_turn))
     }
 
     /// Returns whether the next block may include a chunk of `shard` with `execution_height`.
