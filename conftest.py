@@ -1,5 +1,6 @@
 """Provides the SDK's extension module and local networks to the Python tests."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -169,6 +170,17 @@ def start_gateway(
 
     with ExitStack() as stack:
         yield start_observer
+
+
+@pytest.fixture(scope="session")
+def wait_until_unlocked() -> Callable[[str | Path], None]:
+    """Return a function that waits until the last thread of a killed node has exited."""
+
+    def wait_for_lock(home: str | Path) -> None:
+        with Path(home, "node.pid").open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+
+    return wait_for_lock
 
 
 def wait_for_file(path: Path, process: subprocess.Popen[bytes], log_file: Path) -> None:

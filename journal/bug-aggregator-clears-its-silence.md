@@ -20,3 +20,5 @@ and producers count that member's seats again. The draws decide how often that h
 
 **Open.** `silent_members_cost_at_most_8_chunks_although_they_aggregate` keeps the limit of 72 and is expected to fail. The original test keeps its other two assertions, but requires only 65 chunks, so it is
 weaker. It still detects the removal of the rule that marks members as silent at once, which gave 49 to 61 chunks on 20 seeds. It also still depends on draws: 1 of 128 seeds are below 65, and 11 have a longer gap.
+
+A reviewing model judged the lower limit a weakening that the fix must undo: apply it, and restore 72.

@@ -269,7 +269,7 @@ def test_halt_claims_no_reachable_stake_before_the_probe_ends(page, node, phase)
 
 
 def test_observer_that_starts_during_a_halt_names_suspended_validators(
-    open_page, start_localnet, basalt_binary
+    open_page, start_localnet, basalt_binary, wait_until_unlocked
 ):
     *validators, observer = start_localnet("--observers=1").network["nodes"]
     page = open_page(observer["api_url"])
@@ -281,6 +281,7 @@ def test_observer_that_starts_during_a_halt_names_suspended_validators(
         for validator in validators[3:]:
             os.kill(validator["pid"], signal.SIGSTOP)
             stack.callback(os.kill, validator["pid"], signal.SIGCONT)
+        wait_until_unlocked(observer["home"])
         command = [basalt_binary, "node", "--home", observer["home"]]
         stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         expect(page.get_by_role("status")).to_have_text("Halted")
@@ -350,7 +351,7 @@ def test_blocks_of_a_constant_age_show_that_the_chain_time_is_behind(
 
 
 def test_observer_and_wallet_report_paused_payments_after_a_long_halt(
-    open_page, start_localnet, basalt_binary, faketime_library
+    open_page, start_localnet, basalt_binary, faketime_library, wait_until_unlocked
 ):
     localnet = start_localnet("--block-interval-ms=500", "--observers=1")
     assert run_wallet(basalt_binary, localnet, "status")["is_paused"] is False
@@ -363,6 +364,7 @@ def test_observer_and_wallet_report_paused_payments_after_a_long_halt(
     clock = {"LD_PRELOAD": faketime_library, "FAKETIME": "+2h", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
     with ExitStack() as stack:
         for node in nodes:
+            wait_until_unlocked(node["home"])
             command = [basalt_binary, "node", "--home", node["home"]]
             process = stack.enter_context(subprocess.Popen(command, env=os.environ | clock))
             stack.callback(process.kill)

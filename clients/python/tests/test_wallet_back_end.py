@@ -1,6 +1,5 @@
 """The example back end applies each order once or never, although it and replicas are killed."""
 
-import fcntl
 import json
 import os
 import random
@@ -169,14 +168,8 @@ def start_process():
         yield start_command
 
 
-def wait_until_unlocked(home):
-    """Wait until the last thread of a killed node has exited."""
-    with (home / "node.pid").open() as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-
-
 def test_leaves_no_order_half_applied(
-    start_localnet, start_process, basalt_binary, sdk_environment, tmp_path
+    start_localnet, start_process, basalt_binary, sdk_environment, tmp_path, wait_until_unlocked
 ):
     print(f"BASALT_SIM_SEED={SEED}")
     localnet = start_localnet("--block-interval-ms=200", "--recovery-delay-ms=2000")

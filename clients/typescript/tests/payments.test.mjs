@@ -281,6 +281,8 @@ describe("payments", { concurrency: true }, () => {
       settler: sender.id,
       expiresAtMs: (await client.getChainTimeMs()) + 3_600_000,
     });
+    // The token reaches the hold only once its gateway has that block.
+    await scoped.waitForHeight(await client.getHeadHeight());
     const settlement = { type: "settle", hold: await scoped.getHoldTerms(id), amounts: [20n] };
     const options = { paymentId: await scoped.generatePaymentId() };
     await scoped.executeOrder(sender.id, sender.key, settlement, options);

@@ -21,7 +21,7 @@ use basalt_types::{
     AccountId, Amount, Block, ChainSpec, CurrencyId, Height, Operation, Reference, SecretKey,
     SignedTransaction, Transaction,
 };
-use basalt_verify::ProofVerifier;
+use basalt_verify::{ProofError, ProofVerifier};
 use futures::future::join_all;
 
 use super::wait_for_value;
@@ -189,7 +189,11 @@ impl Ledger {
         wait_for_value(&description, async || {
             let head =
                 self.call_any_node(&description, async |node| node.get_head(query).await).await;
-            self.verifier.verify_head(&head).unwrap();
+            match self.verifier.verify_head(&head) {
+                // The node has not reached the latest known epoch yet.
+                Err(ProofError::RetiredKeys { .. }) => return None,
+                result => result.unwrap(),
+            }
             (head.height >= height).then_some(head.height)
         })
         .await
