@@ -107,11 +107,13 @@ fn log_event(event: &Event) {
             }
         }
         Event::ChunkApplied { chunk, .. } => {
-            debug!(height = chunk.header.height.0, step = "chunk_applied", "step reached")
+            let (height, shard) = (chunk.header.height.0, chunk.header.shard.0);
+            debug!(height, shard, step = "chunk_applied", "step reached")
         }
-        Event::StepReached { height, step, elapsed } => {
+        Event::StepReached { height, shard, step, elapsed } => {
             debug!(
                 height = height.0,
+                shard = shard.map(|shard| shard.0),
                 step = <&str>::from(step),
                 elapsed_ms = elapsed.as_millis() as u64,
                 "step reached"

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_kernel::{Identity, Pings, Reachability, Timers};
-use basalt_types::{Bitmap, ChainSpec, ValidatorId};
+use basalt_types::{Bitmap, ChainSpec, ShardId, ValidatorId};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{PartRoles, PayloadFormat, PayloadId, RelayHistory, Route, WitnessPart};
@@ -43,11 +43,11 @@ pub enum Output {
     /// Ban `peer`, which has sent something that no honest node sends.
     Ban { peer: ValidatorId, reason: &'static str },
     /// This node has received its first part of a payload that it must validate.
-    FirstPartReceived,
+    FirstPartReceived(ShardId),
     /// The parts of such a payload decode.
-    WitnessReceived,
+    WitnessReceived(ShardId),
     /// This node has forwarded a part of a witness or delta as its relay.
-    PartRelayed,
+    PartRelayed(ShardId),
     /// This node has sent a payload of its chunk. `byte_count` is the sum over all members.
     PayloadSent { format: PayloadFormat, byte_count: usize },
     /// This node has sent a requested part, as a standby or as the producer.

@@ -269,6 +269,7 @@ mod tests {
         let elapsed = Duration::from_millis(1190);
         ProtocolMetrics::register(&mut registry).record_event(&Event::StepReached {
             height: basalt_types::Height(1),
+            shard: None,
             step: HeightStep::Finalized,
             elapsed,
         });

@@ -212,7 +212,8 @@ impl Aggregator {
             inbox: None,
         };
         if tally.weight() >= committee.size.quorum.into() {
-            context.report_step_at(chunk.header.height, HeightStep::ChunkCertified);
+            let header = &chunk.header;
+            context.report_chunk_step(header.height, header.shard, HeightStep::ChunkCertified);
             self.sender = Some(CertificateSender::new(chunk));
         } else {
             self.partial = Some(chunk);

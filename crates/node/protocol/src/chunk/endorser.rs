@@ -88,7 +88,7 @@ impl EndorsementWriter {
                     duties.list_aggregators(shard, is_backup),
                     Message::AtHeight(pointer.height, message),
                 );
-                context.report_step_at(pointer.height, HeightStep::EndorsementSent);
+                context.report_chunk_step(pointer.height, shard, HeightStep::EndorsementSent);
             }
         }
     }

@@ -87,14 +87,14 @@ impl Context {
                     self.send_chunk_message(height, recipients, message.into())
                 }
                 Output::Ban { peer, reason } => self.ban_peer(peer, reason),
-                Output::FirstPartReceived => {
-                    self.report_step_at(height.height(), HeightStep::FirstPartReceived)
+                Output::FirstPartReceived(shard) => {
+                    self.report_chunk_step(height.height(), shard, HeightStep::FirstPartReceived)
                 }
-                Output::WitnessReceived => {
-                    self.report_step_at(height.height(), HeightStep::WitnessReceived)
+                Output::WitnessReceived(shard) => {
+                    self.report_chunk_step(height.height(), shard, HeightStep::WitnessReceived)
                 }
-                Output::PartRelayed => {
-                    self.report_step_at(height.height(), HeightStep::PartRelayed)
+                Output::PartRelayed(shard) => {
+                    self.report_chunk_step(height.height(), shard, HeightStep::PartRelayed)
                 }
                 Output::PayloadSent { format, byte_count } => {
                     self.outbox.report_event(Event::PayloadSent { format, byte_count })

@@ -246,7 +246,7 @@ impl ChunkPipeline {
             ChunkJobResult::WitnessValidated { is_backup, result } => match result {
                 Ok(validated) => {
                     self.witnesses.running.remove(&shard);
-                    context.report_step_at(height.height(), HeightStep::WitnessValidated);
+                    context.report_chunk_step(height.height(), shard, HeightStep::WitnessValidated);
                     return Some(validated);
                 }
                 Err(reason) => {

@@ -109,7 +109,7 @@ pub(super) fn start_build(
     budget_divisor: usize,
     segments: SentSegments,
 ) {
-    context.report_step_at(height.height(), crate::HeightStep::ChunkClosed);
+    context.report_chunk_step(height.height(), shard, crate::HeightStep::ChunkClosed);
     let recipients = segments.keep_recipients(choose_recipients(context, height.duties(), shard));
     let mut plan = source.planner().plan();
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;

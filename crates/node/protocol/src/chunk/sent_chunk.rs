@@ -93,7 +93,7 @@ impl SentChunk {
             let next_producer = height.parent.following_duties().get_chunk_producer(shard);
             context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
         }
-        context.report_step_at(height.height(), HeightStep::ChunkBuilt);
+        context.report_chunk_step(height.height(), shard, HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
             witness_bytes,

@@ -26,8 +26,8 @@ pub enum Event {
     CreditDetailsStored { shard: ShardId, height: Height, details: Arc<CreditDetails> },
     /// The status changed.
     Status(NodeStatus),
-    /// `height` reached `step`, `elapsed` after the start of the current height.
-    StepReached { height: Height, step: HeightStep, elapsed: Duration },
+    /// `height` reached `step`, `elapsed` after the start of the current height. A chunk's step has its `shard`.
+    StepReached { height: Height, shard: Option<ShardId>, step: HeightStep, elapsed: Duration },
     /// This node built a chunk.
     ChunkProduced { shard: ShardId, witness_bytes: usize, transaction_count: usize },
     /// This node sent its witness to `member_count` further members, for lack of a timely quorum.

@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_kernel::{PeerTable, Timers};
-use basalt_types::{FinalizedBlock, Height, PeerId, ValidatorId};
+use basalt_types::{FinalizedBlock, Height, PeerId, ShardId, ValidatorId};
 use basalt_witness::RelayHistory;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -153,12 +153,13 @@ impl Context {
 
     /// Reports a step of the current height.
     pub fn report_step(&mut self, step: HeightStep) {
-        self.report_step_at(self.chain.height(), step);
+        let (height, elapsed) = (self.chain.height(), self.get_time_since_height_start());
+        self.outbox.report_event(Event::StepReached { height, shard: None, step, elapsed });
     }
 
     /// Reports a step of a chunk, whose `height` may be an earlier one.
-    pub fn report_step_at(&mut self, height: Height, step: HeightStep) {
+    pub fn report_chunk_step(&mut self, height: Height, shard: ShardId, step: HeightStep) {
         let elapsed = self.get_time_since_height_start();
-        self.outbox.report_event(Event::StepReached { height, step, elapsed });
+        self.outbox.report_event(Event::StepReached { height, shard: Some(shard), step, elapsed });
     }
 }

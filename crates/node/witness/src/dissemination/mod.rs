@@ -92,7 +92,7 @@ fn find_slot<'a>(
                 return None;
             };
             if slot.assembly.is_some() && !entry.key().is_segment() {
-                environment.outputs.push(Output::FirstPartReceived);
+                environment.outputs.push(Output::FirstPartReceived(part.manifest.shard));
             }
             entry.insert(slot)
         }
@@ -158,7 +158,7 @@ impl Dissemination {
             }
             PayloadFormat::Witness => {}
         }
-        environment.outputs.push(Output::WitnessReceived);
+        environment.outputs.push(Output::WitnessReceived(part.manifest.shard));
         Some(parts)
     }
 
@@ -237,11 +237,16 @@ impl Dissemination {
     /// Forwards the queued parts and requests the missing ones that are due.
     pub fn poll(&mut self, environment: &mut Environment, height: &ChunkHeight) {
         while let Some((recipients, message)) = self.relay_queue.poll_part(environment.timers) {
-            let is_segment = matches!(&message,
+            let step = match &message {
                 PartMessage::WitnessPart { part, .. } | PartMessage::RelayPart { part, .. }
-                    if part.manifest.get_payload_id().is_segment());
+                    if !part.manifest.get_payload_id().is_segment() =>
+                {
+                    Some(Output::PartRelayed(part.manifest.shard))
+                }
+                _ => None,
+            };
             environment.send(recipients, message);
-            environment.outputs.extend((!is_segment).then_some(Output::PartRelayed));
+            environment.outputs.extend(step);
         }
         for slot in self.slots.values_mut() {
             if let Some(assembly) = &mut slot.assembly {

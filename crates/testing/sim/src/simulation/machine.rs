@@ -373,7 +373,7 @@ impl Simulation {
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());
         }
-        if let Event::StepReached { height, step, elapsed } = event {
+        if let Event::StepReached { height, step, elapsed, .. } = event {
             if let Some(timeline) = &mut self.timeline {
                 timeline.record_step(height, step, self.now);
             }
