@@ -25,6 +25,8 @@ class Case:
     fault: str | None = None
     #: With `None`, the fault covers the whole case.
     fault_seconds: int | None = None
+    #: The rate of a second load generator, which runs during the fault and then gives up.
+    surge_rate: int = 0
 
 
 def create_fault_case(name: str, fault: str, workload: str = "skewed") -> Case:
@@ -36,6 +38,7 @@ CASES = {
     for case in [
         Case("healthy", seconds=300),
         Case("cold", seconds=300, workload="uniform"),
+        Case("uneven", workload="uneven", drain_seconds=25),
         Case("bursts", seconds=300, workload="bursts"),
         Case("hot-receiver", workload="hot-receiver", hot_percent=20),
         Case("hot-sender", workload="hot-sender", hot_percent=15),
@@ -46,6 +49,7 @@ CASES = {
         create_fault_case("hot-stragglers", "stragglers", "hot-shard"),
         create_fault_case("region-cut", "region-cut"),
         create_fault_case("region-one-way", "region-one-way"),
+        Case("region-loss", seconds=190, rate=25_000, fault="region-loss", fault_seconds=180),
         replace(create_fault_case("power-loss", "power-loss"), seconds=120),
         replace(create_fault_case("stalled-shard", "stalled-shard"), drain_seconds=15),
         Case("halt", seconds=160, rate=80_000, fault="halt", fault_seconds=30),
@@ -53,6 +57,15 @@ CASES = {
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
         Case("wallet-mix", seconds=120, rate=PEAK_RATE * 3 // 5, workload="wallet-mix"),
         Case("overload", seconds=30, rate=250_000, reads_per_second=0, drain_seconds=40),
+        Case(
+            "after-overload",
+            seconds=110,
+            rate=25_000,
+            reads_per_second=0,
+            fault="surge",
+            fault_seconds=60,
+            surge_rate=175_000,
+        ),
     ]
 }
 
@@ -83,6 +96,14 @@ class ScheduledCase:
             return self.load_start - SETUP_SECONDS / 2, self.end
         start = self.load_start + FAULT_OFFSET_SECONDS
         return start, min(start + self.case.fault_seconds, self.load_end)
+
+    @property
+    def surge(self) -> "ScheduledCase":
+        """The run of the second load generator."""
+        start, end = self.fault_interval
+        name, rate = f"{self.case.name}-surge", self.case.surge_rate
+        case = replace(self.case, name=name, seconds=round(end - start), rate=rate, drain_seconds=1)
+        return ScheduledCase(case, self.index, start)
 
     @property
     def sampled_interval(self) -> tuple[float, float]:

@@ -22,18 +22,18 @@ def get_history_path(machine: Machine, label: str) -> Path:
     return machine.history_directory / f"{label}.{machine.host.name}.jsonl"
 
 
-def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> None:
+def spawn_generator(machine: Machine, scheduled: ScheduledCase) -> subprocess.Popen[bytes]:
     case, label = scheduled.case, scheduled.label
     index, count = get_partition(machine)
     scale = machine.shard_count / REFERENCE_SHARD_COUNT
-    sleep_until(scheduled.load_start - SETUP_SECONDS)
-    generator = machine.spawn_command(
+    return machine.spawn_command(
         label,
         "basalt",
         "load",
         f"--network={machine.network_path}",
         f"--workload={case.workload}",
         *([f"--hot-percent={case.hot_percent}"] if case.hot_percent else []),
+        *(["--checked-balances=0"] if case.surge_rate else []),
         f"--rate={round(case.rate * scale)}",
         f"--reads-per-second={round(case.reads_per_second * scale)}",
         f"--seconds={case.seconds}",
@@ -44,13 +44,22 @@ def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> 
         f"--report={machine.get_output_path(label, 'report.json')}",
         f"--history={get_history_path(machine, label)}",
     )
+
+
+def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> None:
+    case, label = scheduled.case, scheduled.label
+    index, _ = get_partition(machine)
+    sleep_until(scheduled.load_start - SETUP_SECONDS)
+    runs = [scheduled, scheduled.surge] if case.surge_rate else [scheduled]
+    generators = {run.label: spawn_generator(machine, run) for run in runs}
     if index == 0 and case.fault:
         offsets = [unix_time - scheduled.load_start for unix_time in scheduled.sampled_interval]
         machine.write_result(label, "fault-seconds", [*map(round, offsets)])
         for phase, unix_time in zip(["begin", "end"], scheduled.fault_interval, strict=True):
             sleep_until(unix_time)
             subprocess.run([fault_command, case.fault, phase], check=True)
-    machine.write_result(label, "load-status", generator.wait())
+    for run_label, generator in generators.items():
+        machine.write_result(run_label, "load-status", generator.wait())
     if index == 0:
         record_blocks(machine, scheduled)
 

@@ -54,9 +54,10 @@ def signal_nodes(nodes: list[dict[str, Any]], signal_number: int) -> None:
             os.kill(int(Path(node["home"], "node.pid").read_text()), signal_number)
 
 
-def list_halted_regions(machine: Machine) -> list[str]:
-    """Returns every second region, which together hold too much stake for a commit without them."""
-    return sorted({host.region for host in machine.hosts})[::2]
+def list_paused_regions(machine: Machine, fault: str) -> list[str]:
+    """A halt takes every second region, which together hold too much stake for a commit."""
+    regions = sorted({host.region for host in machine.hosts})
+    return regions[::2] if fault == "halt" else regions[:1]
 
 
 def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
@@ -73,10 +74,11 @@ def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
                 time.sleep(PAUSED_SECONDS)
                 signal_nodes(machine.local_nodes, signal.SIGCONT)
                 time.sleep(RUNNING_SECONDS)
-        case "halt", _ if machine.host.region in list_halted_regions(machine):
-            signal_nodes(machine.local_nodes, signal.SIGSTOP)
-            sleep_until(end)
-            signal_nodes(machine.local_nodes, signal.SIGCONT)
+        case "halt" | "region-loss" as fault, _:
+            if machine.host.region in list_paused_regions(machine, fault):
+                signal_nodes(machine.local_nodes, signal.SIGSTOP)
+                sleep_until(end)
+                signal_nodes(machine.local_nodes, signal.SIGCONT)
         case "stalled-shard", _:
             if replicas := [n for n in machine.local_nodes if STALLED_SHARD in n["shards"]]:
                 signal_nodes(replicas, signal.SIGKILL)

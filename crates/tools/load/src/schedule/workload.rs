@@ -16,6 +16,8 @@ pub(super) const MAX_AMOUNT: u64 = 5_000;
 const BURST_PERIOD_SECONDS: f64 = 0.7;
 const BURST_SECONDS: f64 = 0.14;
 const MAX_BURST_TRANSFERS: f64 = 3_000.0;
+/// The distance between the hot shards of [`WorkloadName::Uneven`].
+const HOT_SHARD_STRIDE: u16 = 16;
 const CONTENTION_ACCOUNT_COUNT: u64 = 32;
 /// Equals a test account's opening balance, so that many transfers lack funds.
 const MAX_CONTENTION_AMOUNT: u64 = 1_000_000_000;
@@ -27,6 +29,8 @@ pub enum WorkloadName {
     Skewed,
     /// Uniform senders and receivers
     Uniform,
+    /// Uniform, but every 16th shard sends and receives three times the mean
+    Uneven,
     /// Skewed, with the transfers of every 700 ms in their first 140 ms
     Bursts,
     /// One account receives 50%; the rest is skewed
@@ -47,6 +51,7 @@ impl WorkloadName {
     /// Returns the default share of the transfers that are hot.
     pub fn get_hot_share(self) -> f64 {
         match self {
+            Self::Uneven => 2.0 / f64::from(HOT_SHARD_STRIDE - 1),
             Self::HotReceiver => 0.5,
             Self::HotSender => 0.25,
             Self::HotShard => 0.3,
@@ -177,6 +182,15 @@ impl Generator {
         self.senders.get_account(self.random.random_range(0..rank_count))
     }
 
+    /// Draws a uniform account, and moves it to a hot shard with probability `hot_share`.
+    fn draw_uneven_account(&mut self) -> AccountId {
+        let Workload { hot_share, account_count, shard_count, .. } = self.workload;
+        let account = self.draw_uniform_account(account_count);
+        let distance = account.get_shard(shard_count).0 % HOT_SHARD_STRIDE;
+        let is_moved = self.random.random_bool(hot_share);
+        if is_moved { AccountId(account.0 - u64::from(distance)) } else { account }
+    }
+
     fn draw_transfer(&mut self) -> ScheduledTransfer {
         let Workload { name, hot_share, account_count, shard_count, currency, .. } = self.workload;
         let mut from = self.senders.draw_account(&mut self.random);
@@ -194,6 +208,10 @@ impl Generator {
             }
             WorkloadName::Uniform => {
                 [from, to] = [(); 2].map(|()| self.draw_uniform_account(account_count));
+            }
+            WorkloadName::Uneven => {
+                [from, to] = [(); 2].map(|()| self.draw_uneven_account());
+                is_hot = from.get_shard(shard_count).0.is_multiple_of(HOT_SHARD_STRIDE);
             }
             WorkloadName::HotReceiver => {
                 let hot_receiver = self.receivers.get_account(account_count - 1);
@@ -358,6 +376,17 @@ mod tests {
             let shards = rank_keys(&transfers, |row| get_account(row).get_shard(SHARD_COUNT));
             assert_eq!(shards.len(), 1, "{name:?}");
             assert_near(rank_keys(&transfers, get_account).len() as f64, share * 120_000.0, 0.04);
+        }
+    }
+
+    #[test]
+    fn gives_four_of_64_shards_three_times_the_mean() {
+        let transfers = generate_transfers(WorkloadName::Uneven, 9);
+        let senders = rank_keys(&transfers, |transfer| transfer.from.get_shard(SHARD_COUNT));
+        let receivers = rank_keys(&transfers, |transfer| transfer.to.get_shard(SHARD_COUNT));
+        for ranking in [senders, receivers] {
+            assert_near(ranking[3].1 * f64::from(SHARD_COUNT), 3.0, 0.05);
+            assert_near(ranking[4].1 * f64::from(SHARD_COUNT), 13.0 / 15.0, 0.1);
         }
     }
 
