@@ -20,6 +20,7 @@ use crate::{BlockRecord, Hardware, Scenario, Simulation, Traffic, Violation};
 const REFERENCE_SHARD_COUNT: f64 = 64.0;
 /// Gives a weighted transfer the witness bytes of a reference one.
 const ACCOUNTS_PER_SHARD: u32 = 1500;
+const HOT_SHARD_STRIDE: u64 = 16;
 const STEPS_PER_SECOND: u32 = 50;
 /// A client submits a transfer again if it is not final after this many seconds, or once its replica
 /// is isolated.
@@ -97,6 +98,8 @@ pub struct LoadGenerator {
     pub transfers_per_second: f64,
     /// The share of transfers that shard 0 sends in addition to its own, as on 64 shards.
     pub hot_shard_share: f64,
+    /// Whether every `HOT_SHARD_STRIDE`-th shard sends and receives three times the mean.
+    pub is_uneven: bool,
     /// Whether a transfer goes to another replica once one is `Unavailable` or silent, as real ones do.
     /// Tests leave it off, so that every such failure costs them `RETRY_SECONDS`. See `journal/fault-onset.md`.
     pub reroutes_refusals: bool,
@@ -144,6 +147,7 @@ impl LoadGenerator {
             simulation,
             transfers_per_second,
             hot_shard_share: 0.0,
+            is_uneven: false,
             reroutes_refusals: false,
             failed_nodes: Vec::new(),
             silent_since: BTreeMap::new(),
@@ -228,9 +232,14 @@ impl LoadGenerator {
             if is_hot { 0 } else { self.transfer_count },
             self.transfer_count + self.transfer_count / u64::from(shard_count),
         ];
+        let leaf_count = self.simulation.scenario().account_count / u64::from(shard_count);
+        let leaf_count = if self.is_uneven { leaf_count as u32 } else { ACCOUNTS_PER_SHARD };
         let [from, to] = turns.map(|turn| {
-            let shard = ShardId((turn % u64::from(shard_count)) as u16);
-            let leaf_index = self.rng.random_range(4..ACCOUNTS_PER_SHARD);
+            let mut index = turn % u64::from(shard_count);
+            if self.is_uneven && self.rng.random_ratio(2, HOT_SHARD_STRIDE as u32 - 1) {
+                index -= index % HOT_SHARD_STRIDE;
+            }
+            let (shard, leaf_index) = (ShardId(index as u16), self.rng.random_range(4..leaf_count));
             AccountId::from_leaf_index(shard, leaf_index, shard_count)
         });
         let nonce = *self.next_nonces.entry(from).and_modify(|nonce| *nonce += 1).or_default();

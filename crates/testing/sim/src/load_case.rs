@@ -12,6 +12,8 @@ use crate::{Attack, Fault, FaultKind, Interceptor, LoadGenerator, Outage, Scenar
 
 /// A sender notices a loss this long after the round trip, on average.
 const LOSS_DETECTION_TIME: Duration = Duration::from_millis(15);
+/// Gives a weighted transfer the witness bytes of a reference one between uniform accounts.
+const COLD_ACCOUNTS_PER_SHARD: u64 = 48_000;
 
 /// A limit, a skew or a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -50,6 +52,8 @@ pub enum LoadCase {
     HotShard,
     /// That shard together with the stragglers.
     HotStragglers,
+    /// Cold accounts, of which every 16th shard sends and receives three times the mean.
+    Uneven,
 }
 
 /// Returns the nodes of every `step`-th host from `first_index`.
@@ -168,6 +172,9 @@ impl LoadCase {
     /// Applies the limits that hold from the start.
     pub fn limit_links(self, scenario: &mut Scenario) {
         match self {
+            Self::Uneven => {
+                scenario.account_count = COLD_ACCOUNTS_PER_SHARD * u64::from(scenario.shard_count)
+            }
             Self::SlowRegionLinks => {
                 let bytes_per_second = 62_500_000.0 / scenario.compute_reference_ratio();
                 scenario.hardware.region_link_bytes_per_second = Some(bytes_per_second as u64);
@@ -184,6 +191,7 @@ impl LoadCase {
         match self {
             Self::Healthy | Self::SlowRegionLinks | Self::SlowHostLinks => {}
             Self::HotShard => generator.hot_shard_share = 0.3,
+            Self::Uneven => generator.is_uneven = true,
             Self::HotStragglers => {
                 Self::HotShard.start_fault(generator, duration);
                 Self::Stragglers.start_fault(generator, duration);
