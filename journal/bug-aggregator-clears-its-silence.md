@@ -12,13 +12,13 @@
 **Cause.** An aggregator's own endorsement is not sent, so the silent members still sign the certificates that they aggregate. One signature takes a miss rate that was just set to the limit below it,
 and producers count that member's seats again. The draws decide how often that happens, and how many silent members the first committees expose.
 
-**Tried.**
+**What failed.**
 
 - Choosing the silent members from the first committees: 9 of 32 seeds stayed below 72.
-- Ignoring aggregators' own signatures in `EndorsementHistory::record_block`: 72 to 76 chunks on seeds 1 to 20, with a mean of 75.0 and one gap of 2 blocks. This is the likely fix. It changes the
-  miss rates of every network, and was left out because the other simulations had not been run with it.
+- Lowering the test's limit to 65, with the limit of 72 as an expected failure. A reviewing model judged that a weakening, and it is undone.
 
-**Open.** `silent_members_cost_at_most_8_chunks_although_they_aggregate` keeps the limit of 72 and is expected to fail. The original test keeps its other two assertions, but requires only 65 chunks, so it is
-weaker. It still detects the removal of the rule that marks members as silent at once, which gave 49 to 61 chunks on 20 seeds. It also still depends on draws: 1 of 128 seeds are below 65, and 11 have a longer gap.
+**Fix.** `EndorsementHistory::record_block` ignores the signatures of a chunk's aggregators. That gave 72 to 76 chunks on seeds 1 to 20, with a mean of 75.0. One of those runs had a gap of 2 blocks, so the test still depends on draws beyond CI's seeds.
 
-A reviewing model judged the lower limit a weakening that the fix must undo: apply it, and restore 72.
+**Test.** `silent_members_are_recognized_while_the_others_are_slow` requires 72 chunks again.
+
+**Cost.** An honest aggregator loses about one sample in 30 of its miss rate (calculated).

@@ -92,6 +92,7 @@ impl EndorsementHistory {
             let Some(duties) = parent.find_duties(height) else { continue };
             let Some(committee) = duties.find_committee(shard, chunk.committee) else { continue };
             let mut is_counted = vec![false; self.miss_rates.len()];
+            let aggregators = duties.get_aggregators(shard);
             for (index, id) in committee.iter_validators().enumerate() {
                 let has_signed = chunk.endorsements.signers.contains(index);
                 let is_late = !duties.is_present(id)
@@ -100,7 +101,10 @@ impl EndorsementHistory {
                     self.late_signers.insert(id, block.header.height);
                 }
                 if has_signed || (is_reachable(id) && !is_late) {
-                    self.record_member(id, has_signed);
+                    // An aggregator signs its own certificate without sending an endorsement.
+                    if !(has_signed && aggregators.contains(&id)) {
+                        self.record_member(id, has_signed);
+                    }
                     is_counted[id.as_index()] = has_signed || !silent.contains(&id);
                 }
             }

@@ -25,37 +25,18 @@ fn is_schedule_kept(simulation: &mut Simulation) -> Result<bool, Violation> {
     Ok(simulation.head().get_next_timestamp_ms() - start_ms == 8000)
 }
 
-/// Returns a simulation in which 12 of 48 validators send no endorsements, and the others are slow.
-fn start_with_silent_members(seed: u64) -> Result<Simulation, Violation> {
-    let mut scenario = Scenario { region_count: 1, ..Scenario::new(seed, 48, 4) };
+#[test]
+fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, 4) };
     // A chain behind its schedule has no lead either.
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(delay_endorsements(12, 350));
-    Ok(simulation)
-}
-
-#[test]
-fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
-    let mut simulation = start_with_silent_members(get_seed())?;
     let blocks = finalize_blocks(&mut simulation, 20)?;
-    // Miss rates alone give 49 to 61 chunks. The next test has the target of 72.
-    assert!(count_chunks(blocks) >= 65, "{} of 80 chunks", count_chunks(blocks));
+    assert!(count_chunks(blocks) >= 72, "{} of 80 chunks", count_chunks(blocks));
     assert!(find_longest_gap(blocks) <= 1);
     assert_eq!(count_chunks(finalize_blocks(&mut simulation, 20)?), 4 * 20);
     Ok(())
-}
-
-/// A silent member still signs the certificates that it aggregates, and then counts as not silent.
-/// Seed 5 has 69 chunks, and about one seed in five has fewer than 72.
-#[test]
-#[should_panic(expected = "known issue")]
-fn silent_members_cost_at_most_8_chunks_although_they_aggregate() {
-    for seed in 5..=24 {
-        let mut simulation = start_with_silent_members(seed).unwrap();
-        let chunk_count = count_chunks(finalize_blocks(&mut simulation, 20).unwrap());
-        assert!(chunk_count >= 72, "known issue: {chunk_count} of 80 chunks with seed {seed}");
-    }
 }
 
 #[test]
