@@ -299,7 +299,4 @@ Blocks of 500 ms came every 530 to 550 ms. A certificate and the votes take long
 **What was checked.** The load generator's own model found no mismatch in any run that finished its report. The histories of earlier cases filled the load machines' disks during the power loss, so its history check and its merged report are missing,
 and its figures are from the logs of three partitions. Its audit passed, with 4.6 million transactions. The history check passed for the cold case. Neither ran on the five-minute runs, which would have cost more machine time than was left.
 
-## Questions for the eighth full run
-
-Without a region the p99 stays at 4.9 s at only 25,000/s, and nobody has traced it. Smaller networks and the simulator have hidden such tails before. On 0.6.0, which step makes each late chunk late
-without a region, on uneven shards and at 100,000/s, and what do the cores do meanwhile? How long does the backlog of an overload last? Steps now name their shard, so that one chunk can be followed.
+[Later runs](time-budget-0.6.0.md) follow single chunks.

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 PEAK_RATE = 100_000
 FAULT_RATE = 50_000
 FAULT_SECONDS = 40
+SURGE_SECONDS = 60
 #: The load generator connects to every node and reads opening balances in this time.
 SETUP_SECONDS = 16
 #: Time from the start of a case's load to the start of its fault.
@@ -25,8 +26,12 @@ class Case:
     fault: str | None = None
     #: With `None`, the fault covers the whole case.
     fault_seconds: int | None = None
-    #: The rate of a second load generator, which runs during the fault and then gives up.
+    #: The rate of a second load generator, which runs until the case's load starts.
     surge_rate: int = 0
+
+    @property
+    def surge_seconds(self) -> int:
+        return SURGE_SECONDS if self.surge_rate else 0
 
 
 def create_fault_case(name: str, fault: str, workload: str = "skewed") -> Case:
@@ -57,15 +62,7 @@ CASES = {
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
         Case("wallet-mix", seconds=120, rate=PEAK_RATE * 3 // 5, workload="wallet-mix"),
         Case("overload", seconds=30, rate=250_000, reads_per_second=0, drain_seconds=40),
-        Case(
-            "after-overload",
-            seconds=110,
-            rate=25_000,
-            reads_per_second=0,
-            fault="surge",
-            fault_seconds=60,
-            surge_rate=175_000,
-        ),
+        Case("after-overload", seconds=40, rate=25_000, reads_per_second=0, surge_rate=200_000),
     ]
 }
 
@@ -100,10 +97,9 @@ class ScheduledCase:
     @property
     def surge(self) -> "ScheduledCase":
         """The run of the second load generator."""
-        start, end = self.fault_interval
         name, rate = f"{self.case.name}-surge", self.case.surge_rate
-        case = replace(self.case, name=name, seconds=round(end - start), rate=rate, drain_seconds=1)
-        return ScheduledCase(case, self.index, start)
+        case = replace(self.case, name=name, seconds=SURGE_SECONDS, rate=rate, drain_seconds=1)
+        return ScheduledCase(case, self.index, self.load_start - SURGE_SECONDS)
 
     @property
     def sampled_interval(self) -> tuple[float, float]:
@@ -127,5 +123,6 @@ def build_schedule(cases: list[Case], start_time: float) -> list[ScheduledCase]:
     schedule: list[ScheduledCase] = []
     for index, case in enumerate(cases):
         previous_end = schedule[-1].end if schedule else start_time
-        schedule.append(ScheduledCase(case, index, previous_end + SETUP_SECONDS))
+        load_start = previous_end + SETUP_SECONDS + case.surge_seconds
+        schedule.append(ScheduledCase(case, index, load_start))
     return schedule

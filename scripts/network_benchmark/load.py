@@ -49,7 +49,7 @@ def spawn_generator(machine: Machine, scheduled: ScheduledCase) -> subprocess.Po
 def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> None:
     case, label = scheduled.case, scheduled.label
     index, _ = get_partition(machine)
-    sleep_until(scheduled.load_start - SETUP_SECONDS)
+    sleep_until(scheduled.load_start - case.surge_seconds - SETUP_SECONDS)
     runs = [scheduled, scheduled.surge] if case.surge_rate else [scheduled]
     generators = {run.label: spawn_generator(machine, run) for run in runs}
     if index == 0 and case.fault:
