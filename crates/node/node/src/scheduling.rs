@@ -16,7 +16,7 @@ const CRITICAL_EVENT_INTERVAL: u32 = 3;
 /// contended core by about 4, so a lower class is delayed but never starved while it holds a lock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum SchedulingClass {
-    /// Building a chunk or a certificate. Without `RLIMIT_NICE` or `CAP_SYS_NICE`, it equals `Critical`.
+    /// Building a chunk or a certificate, and the messages of a central duty. Without `RLIMIT_NICE` or `CAP_SYS_NICE`, it equals `Critical`.
     Urgent = -10,
     /// Work that other nodes wait for.
     Critical = 0,
@@ -30,18 +30,20 @@ impl SchedulingClass {
     /// Sets the niceness of the calling thread. Threads that it starts inherit it.
     pub fn apply_to_current_thread(self) {
         #[cfg(target_os = "linux")]
-        {
-            use rustix::process::{getpid, getpriority_process, setpriority_process};
+        self.apply_to_thread(rustix::thread::gettid());
+    }
 
-            let thread_id = Some(rustix::thread::gettid());
-            let result = getpriority_process(Some(getpid())).and_then(|base_niceness| {
-                setpriority_process(thread_id, base_niceness + self as i32)
-            });
-            if let Err(error) = result
-                && !matches!((self, error), (Self::Urgent, rustix::io::Errno::ACCESS))
-            {
-                tracing::warn!(class = ?self, %error, "cannot set the niceness of a thread");
-            }
+    #[cfg(target_os = "linux")]
+    fn apply_to_thread(self, thread_id: rustix::process::Pid) {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+        let result = getpriority_process(Some(getpid())).and_then(|base_niceness| {
+            setpriority_process(Some(thread_id), base_niceness + self as i32)
+        });
+        if let Err(error) = result
+            && !matches!((self, error), (Self::Urgent, rustix::io::Errno::ACCESS))
+        {
+            tracing::warn!(class = ?self, %error, "cannot set the niceness of a thread");
         }
     }
 
@@ -80,6 +82,29 @@ impl SchedulingClass {
             std::thread::sleep(std::time::Duration::from_micros(100));
         }
         Ok(runtime)
+    }
+}
+
+/// Makes the `Critical` thread that runs a task `Urgent` for a while.
+#[derive(Default)]
+pub(crate) struct PriorityBoost {
+    #[cfg(target_os = "linux")]
+    thread_id: Option<rustix::process::Pid>,
+}
+
+impl PriorityBoost {
+    /// Boosts only the calling thread if `is_enabled`, and otherwise none.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    pub fn set_enabled(&mut self, is_enabled: bool) {
+        #[cfg(target_os = "linux")]
+        {
+            let current = is_enabled.then(rustix::thread::gettid);
+            let previous = std::mem::replace(&mut self.thread_id, current);
+            if previous != current {
+                previous.into_iter().for_each(|id| SchedulingClass::Critical.apply_to_thread(id));
+                current.into_iter().for_each(|id| SchedulingClass::Urgent.apply_to_thread(id));
+            }
+        }
     }
 }
 
@@ -155,6 +180,29 @@ mod tests {
         let runtime = SchedulingClass::Critical.build_runtime("test", 1, 1).unwrap();
         let turn_count = runtime.block_on(runtime.spawn(busy_task)).unwrap();
         assert!(turn_count <= 10, "turn_count {turn_count}");
+    }
+
+    #[test]
+    fn boost_equals_the_urgent_class_and_follows_its_task_to_another_thread() {
+        let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let run_thread = |work: &mut (dyn FnMut() -> i32 + Send)| {
+            std::thread::scope(|scope| scope.spawn(work).join().unwrap())
+        };
+        let base_niceness = get_niceness();
+        let urgent_niceness = run_thread(&mut || {
+            SchedulingClass::Urgent.apply_to_current_thread();
+            get_niceness()
+        });
+        let mut boost = PriorityBoost::default();
+        boost.set_enabled(true);
+        assert_eq!(get_niceness(), urgent_niceness);
+        let final_niceness = run_thread(&mut || {
+            boost.set_enabled(true);
+            assert_eq!(get_niceness(), urgent_niceness);
+            boost.set_enabled(false);
+            get_niceness()
+        });
+        assert_eq!([get_niceness(), final_niceness], [base_niceness; 2]);
     }
 
     #[test]

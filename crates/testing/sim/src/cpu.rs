@@ -5,13 +5,14 @@ use std::time::Duration;
 /// The niceness of a production thread, in descending order of weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SchedulingClass {
+    Urgent,
     Critical,
     Validation,
     Background,
 }
 
-/// The kernel's weights of niceness 0, 6 and 12.
-const WEIGHTS: [f64; 3] = [1024.0, 272.0, 70.0];
+/// The kernel's weights of niceness -10, 0, 6 and 12.
+const WEIGHTS: [f64; 4] = [9548.0, 1024.0, 272.0, 70.0];
 
 struct Thread<T> {
     class: SchedulingClass,
@@ -66,12 +67,13 @@ impl<T> Cpu<T> {
     }
 
     /// Returns the share of one core that a thread of each class gets.
-    fn compute_core_shares(&self) -> [f64; 3] {
-        let mut counts = [0.0; 3];
+    fn compute_core_shares(&self) -> [f64; WEIGHTS.len()] {
+        let mut counts = [0.0; WEIGHTS.len()];
         self.threads.iter().for_each(|thread| counts[thread.class as usize] += 1.0);
         let mut free_cores = self.core_count;
         std::array::from_fn(|class| {
-            let weight: f64 = (class..3).map(|index| counts[index] * WEIGHTS[index]).sum();
+            let weight: f64 =
+                (class..WEIGHTS.len()).map(|index| counts[index] * WEIGHTS[index]).sum();
             let share = (free_cores * WEIGHTS[class] / weight).min(1.0);
             free_cores -= share * counts[class];
             share * self.speed

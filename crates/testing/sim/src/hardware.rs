@@ -13,6 +13,8 @@ pub struct Hardware {
     pub max_slowdown: f64,
     /// Whether hosts also lose CPU time in bursts, and a few have slow processors, as in a cloud.
     pub has_noisy_hosts: bool,
+    /// Whether a node may lower the niceness of its network thread during a central duty.
+    pub boosts_central_duties: bool,
     /// The rate of a host's uplink, and of its downlink.
     pub link_bytes_per_second: u64,
     /// The rate that all traffic from one region to another shares, if it is limited.
@@ -48,6 +50,7 @@ impl Default for Hardware {
             core_count: 4.0,
             max_slowdown: 1.0,
             has_noisy_hosts: false,
+            boosts_central_duties: false,
             link_bytes_per_second: 125_000_000,
             region_link_bytes_per_second: None,
             message_time: Duration::ZERO,
@@ -71,6 +74,7 @@ impl Hardware {
         core_count: 1.6,
         max_slowdown: 1.6,
         has_noisy_hosts: false,
+        boosts_central_duties: false,
         link_bytes_per_second: 150_000_000,
         region_link_bytes_per_second: None,
         message_time: Duration::from_micros(100),
@@ -89,6 +93,7 @@ impl Hardware {
         core_count: 3.2,
         max_slowdown: 1.2,
         has_noisy_hosts: true,
+        boosts_central_duties: true,
         message_time: Duration::from_micros(120),
         network_byte_time: Duration::from_nanos(7),
         tunnel_byte_time: Duration::from_nanos(7),

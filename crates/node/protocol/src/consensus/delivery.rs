@@ -157,6 +157,7 @@ impl Consensus {
         }
         if self.pinged_round.replace(expected_round) != Some(expected_round) {
             let collectors = context.chain.head.duties().get_collectors(expected_round);
+            self.is_collector |= collectors.contains(&context.chain.identity().id);
             if collectors[0] == context.chain.identity().id {
                 collectors[1..].iter().for_each(|&collector| context.probe_peer(collector));
             }

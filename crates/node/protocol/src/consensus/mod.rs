@@ -27,6 +27,7 @@
 mod acknowledgements;
 mod assembler;
 mod candidates;
+mod central_duty;
 mod collector;
 mod confirmations;
 mod delivery;
@@ -144,6 +145,8 @@ pub(crate) struct Consensus {
     commit_deadline: Option<Duration>,
     /// The latest round whose collectors this node has pinged as its proposer.
     pinged_round: Option<Round>,
+    /// Whether this node collects the votes of a round that it has expected to decide this height.
+    is_collector: bool,
     /// When the latest justified proposal arrived.
     pub proposal_received_at: Option<Duration>,
 }
@@ -181,6 +184,7 @@ impl Consensus {
             spare_copies: Vec::new(),
             commit_deadline: None,
             pinged_round: None,
+            is_collector: false,
             proposal_received_at: None,
         };
         if let Some((certificate, block)) = record.lock {

@@ -135,6 +135,13 @@ impl ProposerMonitor {
         expected_round
     }
 
+    /// Returns whether all voters may ping `validator` before the next block or the one after it.
+    pub fn is_likely_proposer(&self, validator: ValidatorId) -> bool {
+        [&self.proposers, &self.following_proposers]
+            .iter()
+            .any(|proposers| proposers.iter().take(ALERT_PING_COUNT).any(|&id| id == validator))
+    }
+
     /// Returns the last round whose proposer should get acknowledgements and certificates now, so that it
     /// need not wait for them if the proposers from `expected_round` on fail.
     pub fn find_last_likely_round(&self, duties: &Duties, expected_round: Round) -> Round {

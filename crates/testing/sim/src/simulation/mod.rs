@@ -239,6 +239,12 @@ impl Simulation {
         Some(self.machines[node.as_index()].process.as_ref()?.node.get_height_start())
     }
 
+    /// Returns whether `node` runs and has a [central duty](basalt_protocol::Node::has_central_duty).
+    pub fn has_central_duty(&self, node: PeerId) -> bool {
+        let process = self.machines[node.as_index()].process.as_ref();
+        process.is_some_and(|process| process.node.has_central_duty())
+    }
+
     /// Returns the total size of the files of `node`.
     pub fn count_disk_bytes(&self, node: PeerId) -> u64 {
         self.machines[node.as_index()].disk.count_used_bytes()

@@ -244,13 +244,17 @@ impl Simulation {
     }
 
     fn start_next_work(&mut self, node: PeerId, direction: Direction) {
-        let Machine { network_threads, start_count, .. } = &mut self.machines[node.as_index()];
+        let Machine { network_threads, start_count, process, .. } =
+            &mut self.machines[node.as_index()];
+        let is_boosted = self.scenario.hardware.boosts_central_duties
+            && process.as_ref().is_some_and(|process| process.node.has_central_duty());
+        let class = if is_boosted { SchedulingClass::Urgent } else { SchedulingClass::Critical };
         let thread = &mut network_threads[direction as usize];
         thread.events.retain(|(count, _)| count == start_count);
         if let Some((_, event)) = thread.events.pop_front() {
             thread.is_busy = true;
             let (cost, work) = (self.scenario.hardware.event_time, CpuWork::Event(event));
-            return self.start_cpu_work(node, SchedulingClass::Critical, cost, work);
+            return self.start_cpu_work(node, class, cost, work);
         }
         let next = std::iter::from_fn(|| thread.pop_transit(direction)).find(|transit| {
             matches!(direction, Direction::Inbound) || transit.expires_at >= self.now
@@ -261,7 +265,7 @@ impl Simulation {
             let cost =
                 hardware.message_time + hardware.network_byte_time * transit.byte_count as u32;
             let work = CpuWork::Message(direction, transit);
-            self.start_cpu_work(node, SchedulingClass::Critical, cost, work);
+            self.start_cpu_work(node, class, cost, work);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     time::Duration,
 };
@@ -61,6 +61,25 @@ fn healthy_validator_gets_one_proposal_and_sends_few_pings() -> TestResult {
     // Each of the three other regions gets 2.5 probes a second, and the watchers send up to 32 pings.
     let limits = [1.2, 3.8, 1.1, 3.0 + 7.5 + 0.5];
     assert!(counts.iter().zip(limits).all(|(&count, limit)| count < limit), "{counts:?}");
+    Ok(())
+}
+
+#[test]
+fn only_proposers_collectors_and_relays_have_central_duties() -> TestResult {
+    let mut simulation = start_network()?;
+    for _ in 0..BLOCK_COUNT {
+        finalize_blocks(&mut simulation, 1)?;
+        // All validators then have the block, and the next height has no proposal yet.
+        simulation.run_for(SECOND / 4)?;
+        let head = simulation.head();
+        let mut expected = BTreeSet::from_iter(head.duties().get_collectors(Round(0)));
+        for duties in [head.duties(), head.following_duties()] {
+            expected.extend((0..4).map(|round| duties.get_proposer(Round(round))));
+        }
+        let validators = head.validators().iter_validators();
+        let actual = validators.filter(|&id| simulation.has_central_duty(id.into()));
+        assert_eq!(BTreeSet::from_iter(actual), expected);
+    }
     Ok(())
 }
 
@@ -217,7 +236,7 @@ fn late_validators_vote_only_if_the_timely_ones_lack_over_a_sixth_of_stake() -> 
     // Ten of the 64 validators hold under a sixth of stake, and eleven more.
     for (late_count, expects_votes) in [(10, false), (11, true)] {
         let mut simulation = start_network()?;
-        let voters = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+        let voters = Rc::new(RefCell::new(BTreeSet::new()));
         let shared_voters = voters.clone();
         simulation.set_interceptor(build_filter(move |from, _, message| match message {
             Message::AtHeight(_, HeightMessage::Acknowledgement { .. }) if from.0 < late_count => {
@@ -260,7 +279,7 @@ fn smallest_validators_complete_a_quorum_from_which_others_withhold_their_votes(
 fn cut_region_sends_its_timeout_votes_only_to_collectors() -> TestResult {
     let mut simulation = start_network()?;
     simulation.inject_fault(ISOLATION, (0..VALIDATOR_COUNT).step_by(4).map(PeerId), 20 * SECOND);
-    let recipients = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+    let recipients = Rc::new(RefCell::new(BTreeSet::new()));
     let shared_recipients = recipients.clone();
     simulation.set_interceptor(build_filter(move |from, to, message| {
         if let (PeerId(0), Message::AtHeight(_, HeightMessage::Vote(signed))) = (from, message) {
