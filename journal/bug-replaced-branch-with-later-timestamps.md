@@ -13,8 +13,7 @@ not tell the branches apart either. The holder of the earlier block cannot halt 
 halts alone, as after validators start from old disks. If the faulty validators hide both branches and neither honest side has a third, neither halts, whereas the earlier one did before.
 Activating version 5 ends this.
 
-**Open.** A replaced head that is both higher and later than the new chain's looks like a missing block, so it suspends voting. That needs an upgrade within the 10 minutes of `resuming`, or a chain that is stopped since.
-Expected to fail: `higher_and_later_head_of_a_replaced_branch_does_not_suspend_voting`.
+**Fixed later.** A replaced head that is both higher and later than the new chain's: see `bug-higher-replaced-head-suspends-voting.md`.
 
 **Tests.** `branch_that_a_restore_may_have_replaced_halts_a_validator_only_with_a_third_of_stake` and `observer_of_a_replaced_branch_halts_alone` now cover both orders of timestamps.
 Two tests required a halt by one peer at version 4. The first lost that case, and the other became `asks_again_after_an_empty_answer` and `observer_of_version_5_sends_the_proof_of_a_conflict_to_all_validators`.

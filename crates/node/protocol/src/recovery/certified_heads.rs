@@ -6,6 +6,8 @@
 //!
 //! Before version 5, a restore of the network left the commits of the replaced blocks valid. A header
 //! that [may be one](may_be_replaced) proves a fork only once a third of stake has shown such headers.
+//! If it is above the head, the node asks its sender for the block of the head's height. Another block there
+//! shows that the sender has a replaced branch, which no longer suspends voting.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -17,17 +19,18 @@ use basalt_store::{Store, StoreError};
 use basalt_types::encoding::encode;
 use basalt_types::{
     CertificateError, ChainSpec, Feature, FinalizedBlock, FinalizedHeader, Height, PeerId,
-    ValidatorId,
 };
 
 use super::{HaltCause, SafetyMessage, has_honest_stake};
 use crate::context::{Context, job::JobResult};
-use crate::{Event, Lane, Message};
+use crate::{Event, HistoryKind, HistoryRequest, Lane, Message, Request};
 
 /// Age of the head from which the chain counts as stalled.
 pub(super) const STALL_TIMEOUT_MS: u32 = 2000;
 /// Time between the reports of a node that stays below a certified head without advancing.
 const REPORT_INTERVAL_MS: u32 = 10_000;
+/// Time between the requests for the block that tells the branch of a higher header.
+const BRANCH_REQUEST_TIMEOUT_MS: u32 = 1000;
 /// Time between two accepted headers of a banned peer. Each may cost a signature verification.
 const BANNED_HEAD_INTERVAL_MS: u32 = 10_000;
 
@@ -55,8 +58,11 @@ pub(super) struct CertifiedHeads {
     queue: VecDeque<(PeerId, FinalizedHeader)>,
     /// When the next header of each banned peer is accepted.
     ignored_until: BTreeMap<PeerId, Duration>,
-    /// The validators that have shown a conflicting header which a restore may have replaced.
-    replaced_branch_holders: BTreeSet<ValidatorId>,
+    /// The peers that have shown a conflicting header which a restore may have replaced.
+    replaced_branch_holders: BTreeSet<PeerId>,
+    /// Whether the sender of `higher_head` has shown this node's head.
+    is_branch_shared: bool,
+    branch_retry: Retry,
     is_comparing: bool,
     report_retry: Retry,
 }
@@ -71,7 +77,7 @@ impl CertifiedHeads {
         // The node may have reached that height on another branch.
         let height = finalized.block.header.height;
         self.queue.extend(self.higher_head.take_if(|(_, higher)| higher.header.height <= height));
-        self.own_head = Some(finalized.to_finalized_header());
+        (self.own_head, self.is_branch_shared) = (Some(finalized.to_finalized_header()), false);
         (self.advanced_at, self.report_retry) = (Some(context.timers.now()), Retry::default());
     }
 
@@ -109,6 +115,14 @@ impl CertifiedHeads {
         {
             self.start_comparison(context, from, head);
         }
+        let height = context.chain.head.height();
+        if let Some(peer) = self.find_unconfirmed_sender().filter(|_| height > Height(0))
+            && self.branch_retry.poll(&mut context.timers, 0, BRANCH_REQUEST_TIMEOUT_MS).is_some()
+        {
+            let ranges = vec![(height, height)];
+            let request = HistoryRequest { kind: HistoryKind::Blocks, shard: None, ranges };
+            context.send([peer], Message::Request(Request::History(request)));
+        }
         if let Some((peer, higher)) = &self.higher_head
             && self
                 .report_retry
@@ -122,6 +136,29 @@ impl CertifiedHeads {
         }
     }
 
+    /// Returns the sender of a higher header that may be of a replaced branch.
+    fn find_unconfirmed_sender(&self) -> Option<PeerId> {
+        let (peer, higher) = self.higher_head.as_ref()?;
+        (may_be_replaced(higher) && !self.is_branch_shared).then_some(*peer)
+    }
+
+    /// Returns the higher header, if other validators should get it. They could not ask an observer that they do not
+    /// admit for its branch.
+    pub fn find_relayed_head(&self, context: &Context) -> Option<&FinalizedHeader> {
+        let validators = context.chain.get_latest_validators();
+        let sender = self.find_unconfirmed_sender();
+        let is_relayed = sender.is_none_or(|peer| validators.find_validator(peer).is_some());
+        self.higher_head.as_ref().filter(|_| is_relayed).map(|(_, higher)| higher)
+    }
+
+    /// Handles the block that `from` has at the height of this node's head.
+    pub fn handle_branch_block(&mut self, context: &Context, from: PeerId, block: &FinalizedBlock) {
+        if self.find_unconfirmed_sender() == Some(from) {
+            self.is_branch_shared = block.block.header.compute_hash() == context.chain.head.hash();
+            self.handle_head(context, from, block.to_finalized_header());
+        }
+    }
+
     /// Returns the cause for which the node must halt, after sending its proof to all validators.
     pub fn finish_comparison(
         &mut self,
@@ -131,7 +168,10 @@ impl CertifiedHeads {
     ) -> Option<HaltCause> {
         self.is_comparing = false;
         match comparison {
+            HeadComparison::Higher(head)
+                if may_be_replaced(&head) && self.replaced_branch_holders.contains(&from) => {}
             HeadComparison::Higher(head) if head.header.height > self.get_certified_height() => {
+                (self.is_branch_shared, self.branch_retry) = Default::default();
                 self.higher_head = Some((from, *head));
             }
             HeadComparison::Consistent | HeadComparison::Higher(_) => {}
@@ -162,9 +202,11 @@ impl CertifiedHeads {
     /// Returns whether the holders of such headers now include an honest validator.
     fn add_replaced_branch_holder(&mut self, context: &Context, peer: PeerId) -> bool {
         let validators = context.chain.get_latest_validators();
-        self.replaced_branch_holders.extend(validators.find_validator(peer));
-        self.replaced_branch_holders.retain(|&id| validators.find_validator(id.into()).is_some());
-        let stake = validators.sum_stake(self.replaced_branch_holders.iter().copied());
+        self.replaced_branch_holders.insert(peer);
+        self.higher_head.take_if(|(sender, higher)| *sender == peer && may_be_replaced(higher));
+        let holders = self.replaced_branch_holders.iter();
+        let stake =
+            validators.sum_stake(holders.filter_map(|&peer| validators.find_validator(peer)));
         has_honest_stake(&validators, stake)
     }
 

@@ -108,7 +108,7 @@ impl Recovery {
                 }
                 if head_hash != context.chain.head.hash() {
                     self.heads.send_own_head(context, [from]);
-                } else if let Some((_, higher)) = &self.heads.higher_head {
+                } else if let Some(higher) = self.heads.find_relayed_head(context) {
                     context
                         .send([from], Message::Safety(SafetyMessage::Head(higher.clone().into())));
                 } else if let Some(certificate) =

@@ -132,9 +132,11 @@ impl Recovery {
     }
 
     pub fn handle_history(&mut self, context: &Context, from: PeerId, records: &HistoryRecords) {
-        let (Some(check), HistoryRecords::Blocks(blocks)) = (&mut self.head_check, records) else {
-            return;
-        };
+        let HistoryRecords::Blocks(blocks) = records else { return };
+        if let Some(block) = blocks.get(&context.chain.head.height()) {
+            self.heads.handle_branch_block(context, from, block);
+        }
+        let Some(check) = &mut self.head_check else { return };
         let Some(id) = context.chain.get_latest_validators().find_validator(from) else { return };
         match blocks.get(&check.height) {
             Some(other) if other.block.header.compute_hash() != check.hash => {

@@ -273,14 +273,26 @@ fn header_that_a_restore_has_replaced_before_version_5_does_not_verify() {
 
 /// Its commit alone does not distinguish that header from a block that the validators have lost.
 #[test]
-#[should_panic(expected = "known issue")]
 fn higher_and_later_head_of_a_replaced_branch_does_not_suspend_voting() {
-    let (mut node, [_, mut replaced]) = start_on_branch(None, [1000, 6000]);
-    replaced.header.height = HEIGHT.saturating_add(2);
-    replaced.commit = sign_commit(node.node.head().spec(), &replaced.header);
-    node.receive_message(ValidatorId(8), Message::Safety(SafetyMessage::Head(replaced.into())));
-    node.advance_time(Duration::from_secs(11));
-    let is_suspended = (node.actions.iter())
-        .any(|action| matches!(action, Action::Report(Event::FinalizedBlocksMissing { .. })));
-    assert!(!is_suspended, "known issue: the validator waits for the replaced blocks");
+    let (genesis, observer_id) = (build_genesis_head(ProtocolVersion::V4), 8);
+    for (time_ms, expected) in [(None, true), (Some(1000), true), (Some(6000), false)] {
+        let (mut node, [_, mut higher]) = start_on_branch(None, [1000, 6000]);
+        higher.header.height = HEIGHT.saturating_add(2);
+        higher.commit = sign_commit(node.node.head().spec(), &higher.header);
+        let message = Message::Safety(SafetyMessage::Head(higher.into()));
+        node.receive_message(ValidatorId(observer_id), message.clone());
+        let is_request = |action: &Action| {
+            matches!(action, Action::Send { recipients, message: Message::Request(Request::History(_)), .. }
+                if recipients[..] == [PeerId(observer_id)])
+        };
+        assert!(node.actions.iter().any(is_request));
+        let block = time_ms.map(|ms| certify_versioned_block(&genesis, ProtocolVersion::V4, ms));
+        show_block(&mut node, observer_id, block.as_ref());
+        node.receive_message(ValidatorId(observer_id), message);
+        node.advance_time(Duration::from_secs(11));
+        let is_suspended = (node.actions.iter())
+            .any(|action| matches!(action, Action::Report(Event::FinalizedBlocksMissing { .. })));
+        assert_eq!(is_suspended, expected, "the observer's block has the time {time_ms:?}");
+        assert!(!node.node.recovery.is_halted);
+    }
 }
