@@ -21,4 +21,4 @@ these, and the gateway and the builder decide.
 
 **Test.** `the_pause_after_a_restart_admits_only_the_paying_settlement_of_an_expiring_hold`. The simulator's checker has its own copy of the rule.
 
-**Not fixed.** A hold that expires during the outage itself, and any on a chain of version 5. The list names those payments.
+**Not fixed.** A hold that expires during the outage itself, and any on a chain of version 5. The list names those payments, and `restart-limits.md` shows why no rule can pay them.

@@ -26,7 +26,7 @@ None was measured; they differ in what they prove.
 - **An unused approval.** `approve` writes a marker only while the file has no quorum and lacks that key's signature. No node
   can have run then. The marker holds its own inode number and creation time, so a copy is void. `join` and the node's start delete it.
 - **An intact vote record of an earlier incarnation.** That is the assumption of every ordinary start. It serves validators that
-  did not approve, or approved on another machine.
+  did not approve, or approved in a mere copy of the keys. `bug-two-homes-get-vote-records.md` makes the two exclusive.
 
 ## What remains
 

@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use basalt_config::Home;
 use basalt_files::{
-    Approvals, FileErrorKind, RestartFile, WithPath, lock_parent, read_genesis, read_spec,
-    write_json,
+    Approvals, FileErrorKind, RestartFile, UndoneChanges, WithPath, lock_parent, read_genesis,
+    read_spec, write_json,
 };
 use basalt_protocol::identify_restarts;
 use basalt_store::Store;
 use basalt_types::{BlsSecretKey, ChainSpec, Height, Restart, RestartList, ValidatorSet};
 use clap::Args;
 
+use super::replaced_data::read_issued_counts;
 use super::undone_operations::report_undone_operations;
 use super::{UndoLimit, unused_approval};
 use crate::home_setup::{get_unix_ms, open_read_only_store};
@@ -48,35 +49,40 @@ pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
          new restart if it is the proposer's",
         lead_ms / 1000
     );
-    for copy_path in copies {
-        let copy = RestartFile::read(copy_path)?;
-        ensure!(copy.restart == restart, "{} has another restart", copy_path.display());
-        file.approvals.merge_signatures(copy.approvals);
-    }
     let genesis = read_genesis(&Home::new(&homes[0]).genesis_path())?;
     let ancestors = file.verify_ancestors(&genesis).with_path(path)?;
     let validators = ancestors.get_validator_set(restart.height.next());
     let aggregate_signatures = |approvals: &Approvals| {
         approvals.aggregate_signatures(&validators, digest, validators.quorum_stake())
     };
+    let had_quorum = !copies.is_empty() && aggregate_signatures(&file.approvals).is_ok();
+    for copy_path in copies {
+        let copy = RestartFile::read(copy_path)?;
+        ensure!(copy.restart == restart, "{} has another restart", copy_path.display());
+        file.merge_copy(copy, had_quorum);
+    }
     let (may_have_run, mut approvers) = (aggregate_signatures(&file.approvals).is_ok(), Vec::new());
     for home in homes.iter().map(Home::new) {
         let find_key = || {
             let spec = read_spec(&home.genesis_path())?;
             ensure!(*spec.genesis() == genesis, "it belongs to another chain, {}", spec.chain_id());
-            check_home(&home, &spec, &file, ancestors.restarts(), undo.undo_above)?;
-            find_consensus_key(&home, &validators)
+            let undone = check_home(&home, &spec, &file, ancestors.restarts(), undo.undo_above)?;
+            Ok((find_consensus_key(&home, &validators)?, undone))
         };
-        let key =
+        let (key, undone) =
             find_key().with_context(|| format!("{} cannot approve", home.path().display()))?;
+        file.undone.merge_changes(undone);
         approvers.push((home, key));
     }
     for (home, key) in approvers {
         // Copies of a file with this signature may have been merged into a quorum.
         if !may_have_run && !file.approvals.has_signature(&key.get_public_key()) {
             // The home may be a copy of the keys.
-            if let Err(error) = unused_approval::write_marker(&home, &restart) {
-                eprintln!("warning: {error}; `join` then needs the validator's intact data/");
+            match unused_approval::write_marker(&home, &restart) {
+                Ok(marker_id) => file.add_marker_id(key.get_public_key(), marker_id),
+                Err(error) => {
+                    eprintln!("warning: {error}; `join` then needs the validator's intact data/")
+                }
             }
         }
         file.approvals.add_signature(&key, &digest);
@@ -113,17 +119,17 @@ pub(super) fn compare_block(store: &Store, restart: &Restart) -> Option<bool> {
 }
 
 /// Compares the restart in `file` with what the home knows, and prints which of its blocks would be undone.
-/// `kept` has the restarts that precede it.
+/// `kept` has the restarts that precede it. Returns what those blocks have changed.
 fn check_home(
     home: &Home,
     spec: &ChainSpec,
     file: &RestartFile,
     kept: &RestartList,
     undo_above: Option<Height>,
-) -> Result<()> {
+) -> Result<UndoneChanges> {
     let (restart, name) = (file.restart, home.path().display());
     if spec.restarts().last().is_some_and(|last| last.restart == restart) {
-        return Ok(());
+        return Ok(UndoneChanges::default());
     }
     // The approval must also be possible with a lost or unreadable disk.
     let store = open_read_only_store(&home.data_directory(), spec).ok();
@@ -163,12 +169,19 @@ fn check_home(
     for known in [spec.restarts(), known] {
         file.check_kept_block(known, has_other_block || is_doubtful, undo_above)?;
     }
-    let Some(store) = store else { return Ok(()) };
+    let mut undone = UndoneChanges::default();
+    let Some(store) = store else { return Ok(undone) };
+    match read_issued_counts(&store, spec, known) {
+        Ok((account_counts, _)) => undone.account_counts = account_counts,
+        Err(error) => {
+            eprintln!("warning: cannot count the accounts that {name} has seen: {error:#}")
+        }
+    }
     if restart.follows_fork && has_block != Some(true) {
         print_line!("{name} may have blocks of the losing branch. `join` lists their operations");
     } else if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
         print_line!("{name} has blocks through {last_height}, which the backup lacks");
-        report_undone_operations(home, spec, &restart, height);
+        undone.key_changes = report_undone_operations(home, spec, &restart, height);
     }
-    Ok(())
+    Ok(undone)
 }

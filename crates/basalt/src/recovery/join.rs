@@ -5,8 +5,9 @@
 //! A repeat after a crash continues with the complete directory, and the node does not start before that.
 //!
 //! An empty vote record states that the validator has not signed in the new incarnation. The new directory
-//! gets one only on evidence of that: an [unused approval](super::unused_approval), or the intact vote record
-//! of an earlier incarnation. A trust file without the restart is none, because it may have been restored.
+//! gets one only on evidence of that: the [unused approval](super::unused_approval) that the restart's file names for
+//! the key, or, if it names none, the intact vote record of an earlier incarnation. A trust file without the restart is
+//! none, because it may have been restored.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -17,15 +18,16 @@ use basalt_audit::{AuditError, RestartBackups};
 use basalt_chain::ChainHead;
 use basalt_config::{ConfigError, Home, NodeConfig, NodeRole, ProcessLock};
 use basalt_files::{
-    RestartFile, WithPath, create_directory, read_spec, read_trust_confirmation, rename_synced,
-    write_trust_confirmation,
+    RestartFile, UndoneChanges, WithPath, create_directory, read_spec, read_trust_confirmation,
+    rename_synced, write_trust_confirmation,
 };
 use basalt_protocol::{ProtocolConfig, identify_restarts, read_vote_height, reset_vote_record};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, Hash, Height, ShardId, ValidatorId};
+use basalt_types::{BlsPublicKey, ChainSpec, Hash, Height, ShardId, ValidatorId};
 use clap::Args;
 
 use super::approve::compare_block;
+use super::replaced_keys::write_replaced_keys;
 use super::undone_operations::{find_fork_height, report_undone_operations};
 use super::{ApprovedRestart, unused_approval};
 use crate::{home_setup::open_read_only_store, opening_copy::RestartCopies, output::print_line};
@@ -70,6 +72,12 @@ impl Member {
             Err(ConfigError::UnknownValidator { .. }) => Ok(Self::Outsider),
             Err(error) => Err(error.into()),
         }
+    }
+
+    fn find_consensus_key(&self, spec: &ChainSpec) -> Option<BlsPublicKey> {
+        let Self::Validator(id) = *self else { return None };
+        let validators = spec.get_validator_set(spec.get_restart_height().next());
+        Some(validators.get_validator(id).consensus_key)
     }
 
     fn follows_shard(&self, head: &ChainHead, shard: ShardId) -> bool {
@@ -160,6 +168,8 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         && old_store.as_ref().is_some_and(|store| matches!(read_vote_height(store), Ok(Some(_))));
     let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
     let old_last_height = old_store.as_ref().and_then(|store| store.blocks().get_last_key());
+    let earlier_keys =
+        old_store.as_ref().and_then(|store| store.replaced_keys().read_value().ok()?);
     let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
     // A node also writes the restarts, into an empty data/ or one that ends below the restart.
     let has_restarts = old_restarts
@@ -185,15 +195,18 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         let protocol = protocol.context("the [protocol] table of config.toml is invalid")?;
         let protocol = ProtocolConfig { archive: protocol.archive || is_archive, ..protocol };
         let archived_height = old_first_height.filter(|_| protocol.archive);
+        let has_evidence =
+            match member.find_consensus_key(&spec).and_then(|key| file.find_marker_id(&key)) {
+                Some(id) => unused_approval::find_marker_id(&home, &file.restart) == Some(id),
+                None => has_old_votes,
+            };
         let copy = DataCopy {
             spec: &spec,
             opening_copies: RestartCopies::new(&home, &spec),
             member: &member,
             protocol,
             archived_height,
-            has_never_voted: !is_known
-                && !has_restarts
-                && (has_old_votes || unused_approval::has_marker(&home, &file.restart)),
+            has_never_voted: !is_known && !has_restarts && has_evidence,
         };
         remove_directory(&directories.partial)?;
         match copy.write_directory(&directories.partial, &arguments.directories).await {
@@ -204,11 +217,17 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         rename_synced(&directories.partial, &directories.complete)?;
     }
 
+    let mut undone = file.undone.clone();
     if let Some(mut height) = shared_height {
         if spec.precedes_fork_end(height) {
             height = find_fork_height(&directories.data, &directories.complete, &spec, height);
         }
-        report_undone_operations(&home, &spec, &file.restart, height);
+        let key_changes = report_undone_operations(&home, &spec, &file.restart, height);
+        undone.merge_changes(UndoneChanges { key_changes, ..UndoneChanges::default() });
+    }
+    if !has_joined && file.restart.count_pause_blocks() > 0 {
+        let earlier_keys = earlier_keys.unwrap_or_default();
+        write_replaced_keys(&directories.complete, &spec, &undone.key_changes, earlier_keys)?;
     }
 
     // The approvals show which validators were current when the restart was created.
@@ -299,8 +318,8 @@ impl DataCopy<'_> {
                 reset_vote_record(&store, height.next())?
             }
             Member::Validator(_) => print_line!(
-                "These keys may have voted since the restart, so the node votes only after it catches up with \
-                 a running quorum. If a third of stake is in this state, propose and approve a new restart"
+                "These keys may have voted since the restart, or have approved it in another home, so the node \
+                 votes only after it catches up with a running quorum. If a third of stake is in this state, propose and approve a new restart"
             ),
             Member::Observer(_) => {}
             Member::Outsider => print_line!(

@@ -5,6 +5,7 @@ mod join;
 mod propose;
 mod reopen;
 mod replaced_data;
+mod replaced_keys;
 mod undone_operations;
 mod unused_approval;
 
@@ -102,6 +103,10 @@ impl RecoveryCommand {
                 check_client_directory(&path, &restart.path)?;
                 let known = read_spec(&path)?;
                 let spec = accept_restart(&path, &restart.path, restart.get_overrides())?;
+                replaced_data::save_approved_counts(
+                    &path,
+                    RestartFile::read(&restart.path)?.undone,
+                )?;
                 spec.restarts().last().iter().for_each(|last| print_restart(&last.restart));
                 print_shared_height(&path, &known, &spec);
                 print_line!("Accepted. Restart the programs that read {}", path.display());

@@ -29,7 +29,7 @@ pub struct ProposeArguments {
     /// The last block to keep [default: the last that all backups have]
     #[arg(long)]
     height: Option<Height>,
-    /// Execute only freezes and the registrars' transactions for this many blocks, in which you repeat the undone freezes
+    /// Execute only freezes and the registrars' transactions for this many blocks of each shard, in which you repeat the undone freezes. With 0, replaced keys can pay too
     #[arg(long, value_name = "N", default_value_t = DEFAULT_PAUSE_BLOCKS, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pause_blocks: u64,
     /// Validators have finalized two blocks at one height, so earlier blocks need a hash link from now on

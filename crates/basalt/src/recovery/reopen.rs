@@ -22,7 +22,7 @@ use basalt_types::{
 use clap::Args;
 use futures::{StreamExt, future::join_all, stream};
 
-use super::replaced_data::ReplacedData;
+use super::replaced_data::{ReplacedData, read_approved_counts};
 use crate::output::print_line;
 
 /// Limits the accounts that a mistyped number opens on one shard.
@@ -145,8 +145,9 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
     let replaced =
         issued.replaced_data.iter().map(|directory| ReplacedData::open(directory, &spec));
     let replaced = replaced.collect::<Result<Vec<_>>>()?;
-    for data in &replaced {
-        for (count, &other) in account_counts.iter_mut().zip(&data.account_counts) {
+    let approved_counts = read_approved_counts(&network.genesis)?;
+    for counts in replaced.iter().map(|data| &data.account_counts).chain([&approved_counts]) {
+        for (count, &other) in account_counts.iter_mut().zip(counts) {
             *count = other.max(*count);
         }
     }
@@ -215,9 +216,9 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
     let owned =
         Vec::from_iter(owners.into_iter().filter_map(|(account, key)| Some((account, key?))));
     let mut height = registrar.client.get_head_height().await?;
-    if !owned.is_empty() && spec.is_restricted(height.next()) {
+    if !owned.is_empty() && height.next() < restart.resume_height {
         print_line!("Waiting for height {}, from which keys can rotate", restart.resume_height);
-        while spec.is_restricted(height.next()) {
+        while height.next() < restart.resume_height {
             height = registrar.client.wait_for_height(height.next()).await?;
         }
     }
@@ -267,7 +268,8 @@ impl ShardPlan {
         let added_count = issued_count.saturating_sub(self.account_count).saturating_add(margin);
         ensure!(
             added_count <= MAX_RESERVED_ACCOUNTS,
-            "shard {} would get {added_count} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
+            "shard {} would get {added_count} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers, \
+             and those in genesis.issued.json",
             self.shard
         );
         self.account_count += added_count;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use basalt_api::ErrorCode;
 use basalt_client::Client;
+use basalt_files::{UndoneChanges, read_json, write_json};
 use basalt_protocol::{
     NON_VOTING_BLOCK_COUNT, identify_restarts, load_epochs, load_head, read_last_block,
     read_vote_height,
@@ -43,16 +44,8 @@ impl ReplacedData {
             "{name} belongs to the running chain, expected a data.before-ID that `basalt recovery join` has left"
         );
         print_line!("{name} shows the numbers that were issued through height {last_height}");
-        // A stalled shard has no chunk in the retained blocks, but the chain's state has its count.
-        let own_spec =
-            spec.clone_without_epochs().with_restarts(restarts.clone().unwrap_or_default())?;
-        load_epochs(&own_spec, &store)?;
-        let (head, _) = load_head(&Arc::new(own_spec), &store)?;
-        let later_counts = read_account_counts(&store, spec, head.height()..last_height)?;
-        let is_complete = head.height() == last_height || later_counts.iter().all(Option::is_some);
-        let counts = head.ledger().shards().iter().zip(later_counts);
-        let account_counts =
-            counts.map(|(one, later)| later.unwrap_or(one.account_count.into())).collect();
+        let (account_counts, is_complete) =
+            read_issued_counts(&store, spec, &restarts.clone().unwrap_or_default())?;
         let restart_height =
             restarts.as_ref().and_then(|list| list.find_divergence_height(spec.restarts()));
         let timestamp_ms =
@@ -116,6 +109,48 @@ impl ReplacedData {
         };
         Ok(spec.iter_shards().map(list_indexes).collect())
     }
+}
+
+/// Returns each shard's highest number of accounts in `store`, whose incarnation has `restarts`, and whether all are
+/// those of its last block.
+pub fn read_issued_counts(
+    store: &Store,
+    spec: &ChainSpec,
+    restarts: &RestartList,
+) -> Result<(Vec<u64>, bool)> {
+    // A stalled shard has no chunk in the retained blocks, but the chain's state has its count.
+    let own_spec = spec.clone_without_epochs().with_restarts(restarts.clone())?;
+    load_epochs(&own_spec, store)?;
+    let (head, _) = load_head(&Arc::new(own_spec), store)?;
+    let last_height = store.blocks().get_last_key().unwrap_or_default();
+    let later_counts = read_account_counts(store, spec, head.height()..last_height)?;
+    let is_complete = head.height() == last_height || later_counts.iter().all(Option::is_some);
+    let counts = head.ledger().shards().iter().zip(later_counts);
+    Ok((
+        counts.map(|(one, later)| later.unwrap_or(one.account_count.into())).collect(),
+        is_complete,
+    ))
+}
+
+/// Returns the file beside `genesis_path` in which `accept` keeps the approvers' account counts for `reopen`.
+fn get_counts_path(genesis_path: &Path) -> PathBuf {
+    genesis_path.with_extension("issued.json")
+}
+
+/// Returns each shard's highest number of accounts that an approver of an accepted restart has seen.
+pub fn read_approved_counts(genesis_path: &Path) -> Result<Vec<u64>> {
+    let path = get_counts_path(genesis_path);
+    Ok(if path.exists() { read_json(&path)? } else { Vec::new() })
+}
+
+/// Raises those counts to the ones in `undone`. A restart may replace one that was never reopened.
+pub fn save_approved_counts(genesis_path: &Path, mut undone: UndoneChanges) -> Result<()> {
+    if !undone.account_counts.is_empty() {
+        let account_counts = read_approved_counts(genesis_path)?;
+        undone.merge_changes(UndoneChanges { account_counts, ..UndoneChanges::default() });
+        write_json(&get_counts_path(genesis_path), &undone.account_counts)?;
+    }
+    Ok(())
 }
 
 /// Returns each shard's number of accounts in its last chunk above the start of `heights` and through their

@@ -54,13 +54,11 @@ async fn a_restored_home_gets_no_empty_vote_record() {
     let mut network = start_small_network(FAST_BLOCKS).await;
     export_backup(&network, "backup");
     network.stop_all_nodes().await;
-    let (homes, workspace) = (list_homes(&network), &network.workspace);
+    let homes = list_homes(&network);
     save_home(&network, &homes[0], "before-approval");
     delete_data(&network, &homes[0]);
     approve_restart(&network, "restart.json", "--dir backup");
     save_home(&network, &homes[0], "after-approval");
-    // The approval is evidence for the first validator, and the old vote record for the second.
-    fs::remove_file(workspace.resolve_path(&list_paths(&network, &homes[1], "unused"))).unwrap();
     join_validators(&network, "restart.json", "backup");
     assert!(homes.iter().all(|home| has_vote_record(&network, home)));
     accept_restart(&mut network, "restart.json");
@@ -209,18 +207,29 @@ async fn reopen_needs_evidence_of_the_last_restart_and_continues_past_a_frozen_a
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn reopen_reserves_a_number_that_the_operators_list_lacks() {
+    assert!(is_unlisted_number_reserved(3).await);
+}
+
+/// Nothing that is left shows the number.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn reopen_reserves_an_unlisted_number_although_all_disks_are_lost() {
+    assert!(is_unlisted_number_reserved(4).await, "known issue: the number has two owners");
+}
+
+async fn is_unlisted_number_reserved(lost_disk_count: usize) -> bool {
     let mut network = start_small_network(FAST_BLOCKS).await;
     export_backup(&network, "backup");
     let (account, _) = open_account(&network, "alice");
+    network.ledger.select_node(3).wait_for_blocks(2).await;
     network.stop_all_nodes().await;
+    (0..lost_disk_count).for_each(|index| delete_data(&network, &network.get_home(index)));
     restart_validators(&mut network, "backup");
     network.start_nodes(list_validators(&network)).await;
     network.workspace.write_file("issued.csv", "account,public_key\n");
     network.workspace.run_command(&format!("recovery reopen {NETWORK} --accounts issued.csv"));
-    let (next_account, _) = open_account(&network, "mallory");
-    assert_ne!(next_account, account, "known issue: the number has two owners");
+    open_account(&network, "mallory").0 != account
 }
 
 #[tokio::test]
@@ -364,7 +373,6 @@ async fn an_approval_from_a_copy_of_the_keys_gives_that_copy_no_empty_vote_recor
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn two_complete_homes_of_one_key_get_only_one_empty_vote_record() {
     let mut network = start_small_network(FAST_BLOCKS).await;
     export_backup(&network, "backup");
@@ -375,9 +383,35 @@ async fn two_complete_homes_of_one_key_get_only_one_empty_vote_record() {
     workspace.run_command(&format!("recovery approve restart.json --home spare {homes}"));
     join_validators(&network, "restart.json", "backup");
     workspace.run_command("recovery join restart.json --home spare --dir backup");
-    let has_both =
-        has_vote_record(&network, "spare") && has_vote_record(&network, &network.get_home(0));
-    assert!(!has_both, "known issue: the key can sign twice");
+    assert!(has_vote_record(&network, "spare"));
+    assert!(!has_vote_record(&network, &network.get_home(0)));
+}
+
+#[tokio::test]
+async fn merged_approvals_of_two_homes_of_one_key_give_one_empty_vote_record() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    let (workspace, homes) = (&network.workspace, list_homes(&network));
+    copy_directory(&network, &homes[0], "spare");
+    workspace.run_command("recovery propose --dir backup --output restart.json");
+    for (name, home) in [("first", homes[0].as_str()), ("second", "spare"), ("late", &homes[3])] {
+        workspace.write_file(name, workspace.read_file("restart.json"));
+        workspace.run_command(&format!("recovery approve {name} --home {home}"));
+    }
+    let approve = format!("recovery approve restart.json --home {} {}", homes[1], homes[2]);
+    workspace.run_command(&format!("{approve} --merge first second"));
+    // A key outside of the quorum may have joined already, with its old vote record.
+    workspace.run_command(&format!("{approve} --merge late"));
+    copy_directory(&network, &homes[3], "late-spare");
+    delete_data(&network, &homes[3]);
+    delete_data(&network, &homes[0]);
+    for (home, expected) in
+        [(homes[0].as_str(), true), ("spare", false), (&homes[3], false), ("late-spare", true)]
+    {
+        workspace.run_command(&format!("recovery join restart.json --home {home} --dir backup"));
+        assert_eq!(has_vote_record(&network, home), expected, "{home}");
+    }
 }
 
 #[tokio::test]
@@ -426,25 +460,37 @@ async fn reopen_returns_an_account_after_a_fork_with_a_backup_that_lacks_the_his
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn the_pause_after_a_restart_can_disable_the_replaced_key_of_a_treasury() {
+async fn the_replaced_key_of_a_treasury_can_only_repeat_its_rotation() {
     let mut network = start_small_network(FAST_BLOCKS).await;
     export_backup(&network, "backup");
+    let treasury = network.ledger.spec.genesis().currencies[0].treasury;
+    let rotate = |name| format!("account rotate-key {treasury} --new-key {name}.key {NETWORK}");
+    let transfer = format!("transfer {NETWORK} --from {treasury} --to 1 --amount 1");
+    for name in ["owner", "thief"] {
+        network.workspace.run_command(&format!("key generate {name}.key"));
+    }
+    network.workspace.run_command(&rotate("owner"));
+    let shard = network.ledger.spec.get_shard(treasury);
+    let is_replica = |&index: &usize| network.ledger.file.nodes[index].shards.contains(&shard);
+    let survivor = list_validators(&network).find(is_replica).unwrap();
+    network.ledger.select_node(survivor).wait_for_blocks(3).await;
     network.stop_all_nodes().await;
-    approve_restart(&network, "restart.json", "--dir backup --pause-blocks 1000");
-    join_validators(&network, "restart.json", "backup");
-    accept_restart(&mut network, "restart.json");
+    // The other replicas learn of the change from the restart's file.
+    for index in list_validators(&network).filter(|&index| index != survivor) {
+        delete_data(&network, &network.get_home(index));
+    }
+    // The second restart has no data with the change.
+    for name in ["first.json", "second.json"] {
+        approve_restart(&network, name, "--dir backup --pause-blocks 1");
+        join_validators(&network, name, "backup");
+        accept_restart(&mut network, name);
+    }
     network.start_nodes(list_validators(&network)).await;
-    let (workspace, treasury) =
-        (&network.workspace, network.ledger.spec.genesis().currencies[0].treasury);
-    workspace.run_command("key generate new.key");
-    let is_disabled =
-        [format!("freeze {treasury}"), format!("rotate-key {treasury} --new-key new.key")]
-            .iter()
-            .any(|action| {
-                let mut command =
-                    workspace.create_command(&format!("account {action} {NETWORK} --timeout 5"));
-                command.output().unwrap().status.success()
-            });
-    assert!(is_disabled, "known issue: its old key can pay when the pause ends");
+    network.ledger.send_transfer(0, 1, 7).await;
+    for command in [transfer.clone(), rotate("thief")] {
+        let output = network.workspace.create_command(&format!("{command} --timeout 4")).output();
+        assert_eq!(output.as_ref().unwrap().status.code(), Some(3), "{output:?}");
+    }
+    network.workspace.run_command(&rotate("owner"));
+    network.workspace.run_command(&format!("{transfer} --key owner.key"));
 }

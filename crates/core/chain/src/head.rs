@@ -464,6 +464,7 @@ impl ChainHead {
             return Err(BlockError::SeedReveal { proposer, base_proposer });
         }
         let mut state = self.state.apply_body(self.spec(), self.validators(), proposer, body)?;
+        state.update_pauses(self.spec(), timestamp_ms - self.timestamp_ms());
         // No chunk crosses into an epoch, whose validators could not accept the earlier keys.
         if self.spec().starts_incarnation(state.height()) {
             state.start_incarnation(body)?;

@@ -25,7 +25,7 @@ pub const MAX_UNREPLICATED_BLOCKS: u64 = 64;
 /// Everything needed to validate the next block. Its encoding is a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainState {
-    ledger: Arc<LedgerState>,
+    pub(crate) ledger: Arc<LedgerState>,
     /// Inputs for the duties of the next two heights.
     pub(crate) draw_inputs: [DrawInput; 2],
     participation: Participation,

@@ -14,6 +14,7 @@ mod key_file;
 mod network;
 mod restart_file;
 mod terms;
+mod undone_changes;
 
 pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
 pub use approvals::{ApprovalError, Approvals};
@@ -38,3 +39,4 @@ pub use key_file::{
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
 pub use restart_file::{RestartFile, RestartOverrides, accept_restart};
 pub use terms::{TermError, parse_account, parse_currency, parse_positive_amount};
+pub use undone_changes::{UndoneChanges, UndoneKeyChange};

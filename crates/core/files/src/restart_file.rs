@@ -4,14 +4,15 @@ use std::path::Path;
 
 use basalt_types::encoding::encode;
 use basalt_types::{
-    ChainSpec, Genesis, Hash, Height, Restart, RestartError, RestartList, RestartProof,
-    SignedRestart,
+    BlsPublicKey, ChainSpec, Genesis, Hash, Height, Restart, RestartError, RestartList,
+    RestartProof, SignedRestart,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::decode_digits;
 use crate::{
-    Approvals, FileError, FileErrorKind, WithPath, check_version, read_json, read_spec, save_epochs,
+    Approvals, FileError, FileErrorKind, UndoneChanges, WithPath, check_version, read_json,
+    read_spec, save_epochs,
 };
 
 const RESTART_FILE_VERSION: u16 = 1;
@@ -29,6 +30,20 @@ pub struct RestartFile {
     ancestors: String,
     /// Signatures of [`Restart::compute_approval_digest`].
     pub approvals: Approvals,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    approving_homes: Vec<ApprovingHome>,
+    /// What the approvers' data shows of the undone blocks.
+    #[serde(default, skip_serializing_if = "UndoneChanges::is_empty")]
+    pub undone: UndoneChanges,
+}
+
+/// The only home in which a key gets an empty vote record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ApprovingHome {
+    consensus_key: BlsPublicKey,
+    /// The id of the marker that the approval has left there.
+    marker_id: Hash,
 }
 
 /// What an operator allows a restart to undo, beyond the blocks above its height.
@@ -54,6 +69,8 @@ impl RestartFile {
             restart,
             ancestors: hex::encode(encode(&ancestors)),
             approvals: Approvals::default(),
+            approving_homes: Vec::new(),
+            undone: UndoneChanges::default(),
         }
     }
 
@@ -61,6 +78,29 @@ impl RestartFile {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let file: Self = read_json(path)?;
         check_version(path, file.version, RESTART_FILE_VERSION).map(|()| file)
+    }
+
+    /// Returns the id of the marker in the home in which `consensus_key` has approved, if it has left one.
+    pub fn find_marker_id(&self, consensus_key: &BlsPublicKey) -> Option<Hash> {
+        let home = self.approving_homes.iter().find(|home| home.consensus_key == *consensus_key);
+        home.map(|home| home.marker_id)
+    }
+
+    /// Records the marker of `consensus_key`, unless it has one. No node may have joined with this file.
+    pub fn add_marker_id(&mut self, consensus_key: BlsPublicKey, marker_id: Hash) {
+        if self.find_marker_id(&consensus_key).is_none() {
+            self.approving_homes.push(ApprovingHome { consensus_key, marker_id });
+        }
+    }
+
+    /// Adds what `copy`, which has the same restart, has gained. Once this file `has_quorum`, any key may have
+    /// voted, so it takes no further marker.
+    pub fn merge_copy(&mut self, copy: Self, has_quorum: bool) {
+        self.approvals.merge_signatures(copy.approvals);
+        self.undone.merge_changes(copy.undone);
+        for home in copy.approving_homes.into_iter().filter(|_| !has_quorum) {
+            self.add_marker_id(home.consensus_key, home.marker_id);
+        }
     }
 
     /// Verifies the ancestors of the restart from `genesis`, and returns the chain that they describe.

@@ -50,8 +50,8 @@ pub use status::{
 };
 pub use validation::{
     TransactionError, validate_expiry, validate_feature, validate_hold_lifetime, validate_outcome,
-    validate_release, validate_sender, validate_sender_at_time, validate_sender_status,
-    validate_sequence_time, validate_transaction,
+    validate_pause, validate_release, validate_sender, validate_sender_at_time,
+    validate_sender_status, validate_sequence_time, validate_transaction,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

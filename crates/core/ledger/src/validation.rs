@@ -43,7 +43,7 @@ pub enum TransactionError {
     #[error("the payment id has created_ms {created_ms}, above max_created_ms {max_created_ms}")]
     PaymentTooEarly { created_ms: u64, max_created_ms: u64 },
     #[error(
-        "the chain has restarted, and executes only the registrars' transactions below resume_height {resume_height}"
+        "the chain has restarted, and the transaction must wait at least until resume_height {resume_height}, and for the repeat of any undone change of its keys"
     )]
     Restricted { resume_height: Height },
     #[error("co-signer {account} does not exist in the sender's shard")]
@@ -130,11 +130,11 @@ pub fn validate_transaction(
 /// Checks `transaction`, the release of `hold`, for a chunk that executes at `time`, except that the hold
 /// must also be open. A restart may have undone its settlement, so it waits until settlers can send again.
 pub fn validate_release(
-    spec: &ChainSpec,
     transaction: &Transaction,
     hold: &OpenHold,
     time: ExecutionTime,
     last_inclusion_height: Height,
+    resume_height: Height,
 ) -> Result<(), TransactionError> {
     let Transaction { from, replay_key, expiry_height, .. } = *transaction;
     if (from, replay_key, expiry_height) != (hold.id.from, ReplayKey::Absent, last_inclusion_height)
@@ -145,10 +145,10 @@ pub fn validate_release(
     if timestamp_ms <= expires_at_ms {
         return Err(TransactionError::EarlyRelease { expires_at_ms, timestamp_ms });
     }
-    match spec.find_restart(time.height).filter(|_| spec.is_restricted(time.height)) {
-        Some(restart) => Err(TransactionError::Restricted { resume_height: restart.resume_height }),
-        None => Ok(()),
+    if time.height < resume_height {
+        return Err(TransactionError::Restricted { resume_height });
     }
+    Ok(())
 }
 
 /// Checks that any hold that `operation` creates expires within 31 days of `last_inclusion_ms`.
@@ -220,9 +220,6 @@ pub fn validate_sequence_time(
 }
 
 /// Checks that the sender of `transaction` has the role for it at `height`.
-///
-/// After a restart, the registrars first open the issued account numbers again, so that no payment reaches
-/// another owner or misses its recipient. Meanwhile the controllers repeat the freezes that it has undone.
 #[inline]
 pub fn validate_sender(
     spec: &ChainSpec,
@@ -232,18 +229,9 @@ pub fn validate_sender(
     let from = transaction.from;
     if let Operation::ChangeAccount { account, ref change } = transaction.operation {
         ChangeAccount { from, account, change }.validate_roles(spec, height)?;
-        if *change == AccountChange::Freeze {
-            return Ok(());
-        }
     }
     if let Operation::Settle(settlement) = &transaction.operation {
         Settle { from, settlement }.validate_role(spec, height)?;
-    }
-    let Some(restart) = spec.find_restart(height).filter(|_| spec.is_restricted(height)) else {
-        return Ok(());
-    };
-    if from != spec.get_registrar_account(spec.get_shard(from)) {
-        return Err(TransactionError::Restricted { resume_height: restart.resume_height });
     }
     Ok(())
 }
@@ -251,16 +239,20 @@ pub fn validate_sender(
 /// Number of block intervals before a hold's expiry from which a restart's pause admits its settlement.
 const EXPIRING_HOLD_BLOCKS: u64 = 60;
 
-/// Like [`validate_sender`], for a chunk of `version` that executes at `time`.
+/// Checks that a chunk of `version` that executes at `time` may have `transaction`, if its shard is paused below
+/// `resume_height`.
 ///
-/// A restart may have undone a settlement, whose hold would expire while the repeat waits for the end of the
+/// After a restart, the registrars first open the issued account numbers again, so that no payment reaches
+/// another owner or misses its recipient. Meanwhile the controllers repeat the freezes that it has undone.
+/// It may also have undone a settlement, whose hold would expire while the repeat waits for the end of the
 /// pause. Other settlements still wait, because a freeze that is not yet repeated would stop them.
 #[inline]
-pub fn validate_sender_at_time(
+pub fn validate_pause(
     spec: &ChainSpec,
     transaction: &Transaction,
     version: ProtocolVersion,
     time: ExecutionTime,
+    resume_height: Height,
 ) -> Result<(), TransactionError> {
     let is_expiring = |settlement: &Settlement| {
         let margin_ms = EXPIRING_HOLD_BLOCKS * u64::from(spec.parameters().block_interval_ms);
@@ -268,15 +260,31 @@ pub fn validate_sender_at_time(
             && !settlement.is_void()
             && settlement.hold.terms.expires_at_ms <= time.timestamp_ms.saturating_add(margin_ms)
     };
-    match (validate_sender(spec, transaction, time.height), &transaction.operation) {
-        (Err(TransactionError::Restricted { .. }), Operation::Settle(one)) if is_expiring(one) => {
-            Ok(())
-        }
-        (result, _) => result,
+    match &transaction.operation {
+        _ if time.height >= resume_height || is_from_registrar(spec, transaction) => Ok(()),
+        Operation::ChangeAccount { change: AccountChange::Freeze, .. } => Ok(()),
+        Operation::Settle(settlement) if is_expiring(settlement) => Ok(()),
+        _ => Err(TransactionError::Restricted { resume_height }),
     }
 }
 
-/// Checks that a settlement which only [`validate_sender_at_time`] admits has no decline as its `outcome`. A key
+fn is_from_registrar(spec: &ChainSpec, transaction: &Transaction) -> bool {
+    transaction.from == spec.get_registrar_account(spec.get_shard(transaction.from))
+}
+
+/// Applies [`validate_sender`], and [`validate_pause`] for the heights at which every shard is paused.
+#[inline]
+pub fn validate_sender_at_time(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+    version: ProtocolVersion,
+    time: ExecutionTime,
+) -> Result<(), TransactionError> {
+    validate_sender(spec, transaction, time.height)?;
+    validate_pause(spec, transaction, version, time, spec.get_resume_height(time.height))
+}
+
+/// Checks that a settlement which [`validate_pause`] admits for its expiry has no decline as its `outcome`. A key
 /// whose replacement the restart has undone could otherwise use payment ids by naming invented holds.
 #[inline]
 pub fn validate_outcome(
@@ -284,10 +292,13 @@ pub fn validate_outcome(
     transaction: &Transaction,
     outcome: Outcome,
     height: Height,
+    resume_height: Height,
 ) -> Result<(), TransactionError> {
     match (outcome, &transaction.operation) {
-        (Outcome::Declined(_), Operation::Settle(_)) if spec.is_restricted(height) => {
-            validate_sender(spec, transaction, height)
+        (Outcome::Declined(_), Operation::Settle(_))
+            if height < resume_height && !is_from_registrar(spec, transaction) =>
+        {
+            Err(TransactionError::Restricted { resume_height })
         }
         _ => Ok(()),
     }

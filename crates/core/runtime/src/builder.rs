@@ -401,7 +401,8 @@ impl<'a> Selector<'a> {
             .validate_replay_key(transaction.replay_key, height, parameters.max_expiry_blocks)
             .ok()?;
         let outcome = transaction.decide_outcome(&self.draft);
-        validate_outcome(spec, transaction, outcome, self.input.height).ok()?;
+        validate_outcome(spec, transaction, outcome, self.input.height, self.input.resume_height)
+            .ok()?;
         if let Some(reason) = outcome.get_decline_reason()
             && self.is_decline_deferred(transaction, reason)
         {

@@ -10,9 +10,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_ledger::{
     AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, HoldList, LedgerView,
     RecordError, apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
-    validate_feature, validate_hold_lifetime, validate_outcome, validate_release,
-    validate_sender_at_time, validate_sender_status, validate_sequence_time,
-    visit_signature_claims,
+    validate_feature, validate_hold_lifetime, validate_outcome, validate_pause, validate_release,
+    validate_sender, validate_sender_status, validate_sequence_time, visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
@@ -105,6 +104,8 @@ pub(crate) struct ChunkInput<'a> {
     /// Whether the chunk prunes the payment set, which must be due.
     pub is_pruning: bool,
     pub parent: ParentSource<'a>,
+    /// The chunk is paused if its height is below this one.
+    pub resume_height: Height,
     pub credit_demands: &'a [u16],
     pub incoming: &'a [ReceiptBatch],
     /// The batch of `incoming` that stays in the inbox.
@@ -152,6 +153,7 @@ impl<'a> ChunkInput<'a> {
             is_pruning: false,
             before: context.ledger.shards()[shard.as_index()],
             parent: ParentSource::Ledger(&context.ledger),
+            resume_height: context.ledger.get_resume_height(&context.spec, shard),
             credit_demands,
             incoming,
             partial_batch: None,
@@ -190,7 +192,13 @@ impl<'a> ChunkInput<'a> {
         let operation = &transaction.operation;
         if let Operation::Release(hold) = operation {
             let last_height = self.get_last_inclusion_height();
-            return validate_release(self.spec, transaction, hold, self.get_time(), last_height);
+            return validate_release(
+                transaction,
+                hold,
+                self.get_time(),
+                last_height,
+                self.resume_height,
+            );
         }
         validate_transaction(self.spec, transaction)?;
         validate_hold_lifetime(operation, self.get_last_inclusion_ms())?;
@@ -206,8 +214,8 @@ impl<'a> ChunkInput<'a> {
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
         }
-        let time = ExecutionTime { height: self.height, timestamp_ms: self.parent_timestamp_ms };
-        validate_sender_at_time(self.spec, transaction, self.version, time)?;
+        validate_sender(self.spec, transaction, self.height)?;
+        validate_pause(self.spec, transaction, self.version, self.get_time(), self.resume_height)?;
         let list_timestamps =
             || [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter();
         match transaction.replay_key {
@@ -576,7 +584,7 @@ impl Executor<'_> {
                 error: TransactionError::UnknownHold,
             });
         }
-        validate_outcome(spec, transaction, outcome, self.input.height)
+        validate_outcome(spec, transaction, outcome, self.input.height, self.input.resume_height)
             .map_err(|error| ExecutionError::Transaction { index, error })?;
         let mut is_applied = true;
         transaction.visit_postings(outcome, |posting| {

@@ -11,6 +11,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::pauses::ShardPauses;
 use crate::segments::{SEGMENT_CREDITS, is_divisible};
 use crate::{CreditLimits, HeaderError, grants::allocate_grants};
 
@@ -110,6 +111,8 @@ pub struct LedgerState {
     /// For each shard with counted batches, their distinct credit heights in ascending order. That
     /// of a batch is the first one from its debit height on. Empty before version 5.
     credit_heights: BTreeMap<ShardId, Vec<Height>>,
+    /// Empty before version 6.
+    pauses: ShardPauses,
     grants: GrantCache,
 }
 
@@ -123,6 +126,7 @@ impl BorshSerialize for LedgerState {
             held_grants,
             stall_heights,
             credit_heights,
+            pauses,
             grants: _,
         } = self;
         (position, shards, pending_chunks, demands).serialize(writer)?;
@@ -132,7 +136,8 @@ impl BorshSerialize for LedgerState {
             &(delays, held_grants, stall_heights),
             writer,
         )?;
-        position.get_version().write_field(ProtocolVersion::V5, credit_heights, writer)
+        position.get_version().write_field(ProtocolVersion::V5, credit_heights, writer)?;
+        position.get_version().write_field(ProtocolVersion::V6, pauses, writer)
     }
 }
 
@@ -158,6 +163,7 @@ impl BorshDeserialize for LedgerState {
             held_grants,
             stall_heights,
             credit_heights: version.read_field(ProtocolVersion::V5, reader)?,
+            pauses: version.read_field(ProtocolVersion::V6, reader)?,
             grants: GrantCache::default(),
         })
     }
@@ -175,6 +181,7 @@ impl LedgerState {
             held_grants: BTreeMap::new(),
             stall_heights: BTreeMap::new(),
             credit_heights: BTreeMap::new(),
+            pauses: ShardPauses::default(),
             grants: GrantCache::default(),
         }
     }
@@ -203,6 +210,22 @@ impl LedgerState {
     pub fn activate_version(&mut self, version: ProtocolVersion) {
         self.position.activate_version(version);
         self.grants = GrantCache::default();
+    }
+
+    /// Completes the state after a block that is dated `step_ms` after its parent.
+    pub fn update_pauses(&mut self, spec: &ChainSpec, step_ms: u64) {
+        if self.rules().has(Feature::ShardPauses) {
+            self.pauses.record_block(spec, self.height(), step_ms);
+        }
+    }
+
+    /// Returns the lowest height at which `shard` can have a chunk that no restart pauses. It may have passed.
+    pub fn get_resume_height(&self, spec: &ChainSpec, shard: ShardId) -> Height {
+        let height = self.height().next();
+        match self.pauses.count_remaining_chunks(shard) {
+            0 => spec.get_resume_height(height),
+            chunk_count => spec.get_resume_height(height).max(height.saturating_add(chunk_count)),
+        }
     }
 
     /// The summary of each shard.
@@ -390,6 +413,7 @@ impl LedgerState {
         {
             self.stall_heights.insert(shard, stall_height);
         }
+        self.pauses.record_chunk(header);
         self.shards[shard.as_index()] = header.compute_summary();
         self.demands[shard.as_index()].0.clone_from(&header.credit_demands);
         for chunk in &mut self.pending_chunks {

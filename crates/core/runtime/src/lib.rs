@@ -31,6 +31,7 @@ mod ledger;
 mod mandatory_credits;
 mod parent_state;
 mod partial_state;
+mod pauses;
 mod payments;
 mod prefetch;
 mod receipts;
@@ -51,8 +52,8 @@ pub use basalt_ledger::{
     ExecutionTime, LOCK_LEAF_INDEX, MAX_NONCE_RANGES, NonceError, NonceSet, Permanence, Posting,
     SigningKey, SigningKeys, TransactionError, TransactionRules, VerifiedTransaction,
     resolve_signing_keys, validate_expiry, validate_feature, validate_hold_lifetime,
-    validate_sender, validate_sender_at_time, validate_sender_status, validate_sequence_time,
-    validate_transaction, verify_signatures, visit_signature_claims,
+    validate_pause, validate_sender, validate_sender_at_time, validate_sender_status,
+    validate_sequence_time, validate_transaction, verify_signatures, visit_signature_claims,
 };
 use basalt_ledger::{append_encoded, hashing};
 pub use basalt_types::Balances;

@@ -230,6 +230,7 @@ impl ShardState {
             parent_hash: context.parent_hash,
             parent_timestamp_ms: context.parent_timestamp_ms,
             parent: ParentSource::Ledger(&context.ledger),
+            resume_height: context.ledger.get_resume_height(&context.spec, self.shard),
             ..self.build_certified_input(&context.spec, chunk)?
         };
         let partial_state = self.extract_partial_state(&input);
@@ -285,6 +286,8 @@ impl ShardState {
             is_pruning: is_pruning_due(spec, &self.payments.summary())
                 && header.payments.unpruned_chunk_count == 0,
             parent: ParentSource::CertifiedBody(body),
+            // The committee has checked the shard's own pause, which needs the ledger.
+            resume_height: spec.get_resume_height(header.get_execution_height()),
             credit_demands: &header.credit_demands,
             incoming: &body.incoming,
             partial_batch: header.partial_batch.map(|partial| partial.id),

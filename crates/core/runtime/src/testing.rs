@@ -487,7 +487,9 @@ impl TestLedger {
             }
         }
         let headers: Vec<_> = chunks.iter().map(|chunk| &chunk.header).collect();
-        let ledger = self.ledger().apply_headers(&spec, &headers).expect("headers must be valid");
+        let ledger = self.ledger().apply_headers(&spec, &headers);
+        let mut ledger = ledger.expect("headers must be valid");
+        ledger.update_pauses(&spec, 1000);
         self.context.parent_hash = Hash::from_value(HashDomain::ChainState, &ledger);
         if ledger.count_accounts() > self.ledger().count_accounts() {
             self.context.last_opening_height = ledger.height();

@@ -88,6 +88,8 @@ pub enum Feature {
     ExpiringSettlements,
     /// Each sender can have a few open holds, however many its shard has.
     GuaranteedHolds,
+    /// The pause after a restart counts each shard's chunks, from the last step of the chain time on.
+    ShardPauses,
 }
 
 impl Feature {
@@ -131,6 +133,7 @@ impl Feature {
             | Self::KeyGenerations
             | Self::CompletionKeyProofs
             | Self::GuaranteedHolds
+            | Self::ShardPauses
             | Self::ExpiringSettlements => ProtocolVersion::V6,
         }
     }

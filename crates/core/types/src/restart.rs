@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::read_bounded_list;
 use crate::{
-    AggregateSignature, CertificateError, EpochError, EpochProof, FinalizedHeader, Hash,
-    HashDomain, Height,
+    AccountId, AggregateSignature, CertificateError, EpochError, EpochProof, FinalizedHeader, Hash,
+    HashDomain, Height, PublicKey,
 };
 
 /// Limits the signatures that one [`RestartProof`] makes a verifier check.
@@ -31,7 +31,7 @@ pub struct Restart {
     pub block_hash: Hash,
     /// The epoch of the next height, whose validators approve the restart.
     pub epoch: u32,
-    /// Below this height, the incarnation executes only the transactions of registrars.
+    /// Below this height, every shard is paused. From version 6 on, one that starts late is paused for longer.
     pub resume_height: Height,
     /// Whether a second block may have a valid commit at or below `height`. Headers of those heights
     /// then need a hash link, like those of an ended epoch.
@@ -44,6 +44,11 @@ pub struct Restart {
 }
 
 impl Restart {
+    /// Returns the number of heights below `resume_height` that can have chunks, which the first block cannot.
+    pub fn count_pause_blocks(&self) -> u64 {
+        self.resume_height.count_blocks_since(self.height.saturating_add(2))
+    }
+
     /// Returns the id of the incarnation that this restart begins.
     pub fn compute_id(&self) -> Hash {
         Hash::from_value(HashDomain::Restart, self)
@@ -53,6 +58,19 @@ impl Restart {
     pub fn compute_approval_digest(&self) -> Hash {
         Hash::from_value(HashDomain::RestartApproval, &self.compute_id())
     }
+}
+
+/// The keys that an account has at a restart's height, and that an undone block has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplacedKey {
+    /// The account.
+    pub account: AccountId,
+    /// The id of those keys.
+    pub public_key: PublicKey,
+    /// Their generation, which distinguishes them from a later return to the same keys.
+    pub key_generation: u64,
+    /// The id of the keys that the undone blocks have installed last.
+    pub new_key: PublicKey,
 }
 
 /// A restart with the approvals of over two-thirds of the stake of its epoch.

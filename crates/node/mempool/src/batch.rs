@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use basalt_ledger::validate_feature;
 use basalt_runtime::{TransactionError, VerifiedTransaction};
 use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
-use basalt_types::{Height, ProtocolVersion, SigningDomain};
+use basalt_types::{Height, ProtocolVersion, SigningDomain, Transaction};
 
 use crate::{AdmissionError, CheckedTransaction};
 
@@ -56,8 +56,16 @@ impl CheckedBatch {
 
     /// Refuses the transactions that need a later protocol version than `version`.
     pub fn require_version(&mut self, version: ProtocolVersion) {
+        self.require_validity(|transaction| validate_feature(transaction.find_feature(), version));
+    }
+
+    /// Refuses the transactions for which `validate` fails.
+    pub fn require_validity(
+        &mut self,
+        validate: impl Fn(&Transaction) -> Result<(), TransactionError>,
+    ) {
         self.filter_unverified(|_, checked| {
-            validate_feature(checked.transaction.signed.transaction.find_feature(), version)?;
+            validate(&checked.transaction.signed.transaction)?;
             Ok(true)
         });
     }

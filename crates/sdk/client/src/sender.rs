@@ -629,10 +629,8 @@ impl Client {
         if !matches!(operation, Operation::ChangeAccount { .. } | Operation::Settle(_)) {
             return Ok(());
         }
-        let find_error = |height: Height| {
-            let error = validate_sender(&self.spec, &transaction, height.next()).err();
-            error.filter(|error| !matches!(error, TransactionError::Restricted { .. }))
-        };
+        let find_error =
+            |height: Height| validate_sender(&self.spec, &transaction, height.next()).err();
         if find_error(self.get_verified_height()).is_some()
             && let Some(error) = find_error(self.get_head_height().await?)
         {

@@ -302,18 +302,52 @@ fn the_pause_after_a_restart_admits_no_declined_settlement() {
     assert_eq!(execute(&mut fixture, SETTLER, Settlement::full(hold)), APPLIED);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn the_pause_after_a_restart_covers_the_first_chunk_of_a_late_shard() {
+/// Restarts with a pause of 3 blocks, and adds the block without chunks.
+fn start_paused_ledger() -> TestLedger {
     let mut fixture = start_ledger();
     create_hold(&mut fixture);
-    restart_ledger(&mut fixture, Height(5));
-    for _ in 0..5 {
-        fixture.advance_without(&[ShardId(0)], &[]);
+    let resume_height = fixture.ledger().height().saturating_add(5);
+    restart_ledger(&mut fixture, resume_height);
+    fixture.advance_without(&Vec::from_iter(fixture.spec().iter_shards()), &[]);
+    fixture
+}
+
+/// Returns how many chunks of shard 0 precede the one that executes a transfer.
+fn count_paused_chunks(fixture: &mut TestLedger, nonce: u64) -> Option<usize> {
+    let transfers = [fixture.sign_transfer(OWNER, CONTROLLER, 1, nonce)];
+    (0..10).position(|_| fixture.advance(&transfers)[0].chunk.body.transactions.len() == 1)
+}
+
+fn step_chain_time(fixture: &mut TestLedger, step_ms: u64) {
+    Arc::make_mut(&mut fixture.context.ledger).update_pauses(&fixture.context.spec, step_ms);
+}
+
+#[test]
+fn the_pause_after_a_restart_covers_the_first_chunks_of_a_late_shard() {
+    for absent_count in [0, 1, 5] {
+        let mut fixture = start_paused_ledger();
+        for _ in 0..absent_count {
+            fixture.advance_without(&[ShardId(0)], &[]);
+        }
+        let resume_height = fixture.ledger().height().saturating_add(4);
+        let transfer = fixture.sign_transfer(OWNER, CONTROLLER, 1, 0);
+        assert_invalid(&fixture, &transfer, TransactionError::Restricted { resume_height });
+        assert_eq!(count_paused_chunks(&mut fixture, 0), Some(3), "{absent_count} blocks late");
     }
-    let transfer = fixture.sign_transfer(OWNER, CONTROLLER, 1, 0);
-    let chunk = fixture.build_chunk(ShardId(0), &[transfer], usize::MAX).chunk;
-    assert!(chunk.body.transactions.is_empty(), "known issue: an old key pays before the freeze");
+}
+
+#[test]
+fn a_step_of_the_chain_time_repeats_the_pause_until_the_shard_has_resumed() {
+    for (step_ms, expected_count) in [(29_999, 0), (30_000, 3)] {
+        let mut fixture = start_paused_ledger();
+        for _ in 0..5 {
+            fixture.advance(&[]);
+        }
+        step_chain_time(&mut fixture, step_ms);
+        assert_eq!(count_paused_chunks(&mut fixture, 0), Some(expected_count));
+        step_chain_time(&mut fixture, 30_000);
+        assert_eq!(count_paused_chunks(&mut fixture, 1), Some(0));
+    }
 }
 
 #[test]

@@ -44,9 +44,9 @@ impl ChainSpec {
         self.find_restart(height).is_some_and(|restart| restart.height.next() == height)
     }
 
-    /// Returns whether chunks of `height` execute only the transactions of registrars.
-    pub fn is_restricted(&self, height: Height) -> bool {
-        self.find_restart(height).is_some_and(|restart| height < restart.resume_height)
+    /// Returns the height below which the incarnation of `height` pauses every shard, or 0.
+    pub fn get_resume_height(&self, height: Height) -> Height {
+        self.find_restart(height).map_or(Height(0), |restart| restart.resume_height)
     }
 
     /// Returns whether a valid commit leaves open that `header` is final: its keys may have leaked,

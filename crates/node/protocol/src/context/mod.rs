@@ -42,6 +42,7 @@ pub(crate) struct Context {
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
     pub retirements: Arc<basalt_chain::Retirements>,
+    pub replaced_keys: Arc<crate::recovery::ReplacedKeys>,
     /// See [`crate::Input::SetDiskFull`].
     pub is_disk_full: bool,
     /// See [`crate::Input::SetDisconnectedValidators`].
@@ -66,6 +67,7 @@ impl Context {
             should_flush: false,
             observers,
             retirements: Arc::default(),
+            replaced_keys: Arc::default(),
             is_disk_full: false,
             disconnected_validators: Vec::new(),
         }

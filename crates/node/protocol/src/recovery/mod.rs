@@ -7,6 +7,7 @@
 //! that neither reveals counts as faulty stake. It may have signed in the round that its peers had
 //! reached when it found the chain halted, so it casts only timeout votes in that round.
 
+mod admission;
 mod barrier;
 mod broadcast;
 mod certified_heads;
@@ -32,6 +33,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::admission::{ReplacedKeys, RestartAdmission, load_replaced_keys};
 use self::certified_heads::STALL_TIMEOUT_MS;
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{HaltRequest, ProcessId};

@@ -15,7 +15,7 @@ use basalt_types::{Hash, ShardId, SignedTransaction, ValidatorId};
 use super::follower::Follower;
 use super::job::{ReplicaJobResult, spawn_replica_computation};
 use super::turn::CopyJob;
-use crate::{Action, Lane, RequestId, context::Context};
+use crate::{Action, Lane, RequestId, context::Context, recovery::RestartAdmission};
 
 /// Limit of the memory under verification, for clients together and for each replica. A batch may take half
 /// of what is free, so large batches leave capacity for small ones.
@@ -52,15 +52,20 @@ pub(super) fn has_recent_state(context: &Context, follower: &Follower) -> bool {
 fn prepare_check(
     context: &Context,
     follower: &Follower,
+    shard: ShardId,
 ) -> impl FnOnce(Vec<SignedTransaction>) -> CheckedBatch + use<> {
     let (spec, view) = (context.chain.spec.clone(), follower.view.clone());
     let (head_height, version) =
         (context.chain.head.height(), context.chain.head.ledger().rules().version);
+    let rules = RestartAdmission::new(context, shard);
     move |transactions| {
         let guard = view.read();
         let state = &guard.as_ref().expect("a state is never removed").state;
         let mut batch = check_transactions(&spec, state, head_height, transactions);
         batch.require_version(version);
+        if let Some(rules) = rules {
+            batch.require_validity(|transaction| rules.validate_transaction(state, transaction));
+        }
         batch
     }
 }
@@ -210,7 +215,7 @@ impl Verifier {
         let reservation =
             self.reserve_batch(context.timers.now(), &transactions, mempool.has_refusals());
         let reservation = reservation.ok_or(AdmissionError::Overloaded)?;
-        let (check, count) = (prepare_check(context, follower), transactions.len());
+        let (check, count) = (prepare_check(context, follower, self.shard), transactions.len());
         let check = move || check(transactions);
         self.spawn_check(context, mempool, (sender, reservation), count, start_chunk_count, check);
         Ok(())
@@ -258,7 +263,7 @@ impl Verifier {
             let reservation =
                 self.reserve_capacity(context.timers.now(), quota, memory_bytes, lane);
             let sender = Sender::Replica { id, hashes: batch.list_hashes(), is_awaited };
-            let check = prepare_check(context, follower);
+            let check = prepare_check(context, follower, self.shard);
             let check = move || batch.check_copies(check);
             self.spawn_check(
                 context,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_types::{AccountChange, Hash, Height, Operation, Transaction};
+use basalt_types::{AccountChange, Hash, Height, Operation, Restart, ShardId, Transaction};
 
 use super::{BlockRecord, Checker};
 use crate::Violation;
@@ -25,6 +25,28 @@ impl Checker {
     /// Records that `transaction_hashes` pay one order.
     pub fn add_order(&mut self, transaction_hashes: [Hash; 2]) {
         self.orders.push(transaction_hashes);
+    }
+
+    /// Returns whether `shard` has had fewer chunks than the pause of `restart` has blocks, since that restart or the
+    /// last step of the time, below `height`. A transaction after that many chunks ends all pauses.
+    fn is_shard_paused(&self, restart: &Restart, shard: ShardId, height: Height) -> bool {
+        let blocks = &self.blocks[restart.height.0 as usize..height.0 as usize - 1];
+        let pause_count = restart.resume_height.0.saturating_sub(restart.height.0 + 2);
+        let interval_ms = u64::from(self.genesis_head.spec().parameters().block_interval_ms);
+        let mut chunk_count = 0;
+        for (parent, block) in blocks.iter().zip(&blocks[1..]) {
+            if let Some(chunk) = block.chunks.iter().find(|chunk| chunk.header.shard == shard) {
+                if chunk_count >= pause_count && !chunk.body.transactions.is_empty() {
+                    return false;
+                }
+                chunk_count += 1;
+            }
+            let step_ms = block.head.timestamp_ms() - parent.head.timestamp_ms();
+            if step_ms >= 30_000 && step_ms >= 30 * interval_ms {
+                chunk_count = 0;
+            }
+        }
+        u16::from(blocks[0].finalized.block.header.version) >= 6 && chunk_count < pause_count
     }
 
     /// Checks the latest block against the restart that precedes it.
@@ -56,7 +78,8 @@ impl Checker {
                     && !settlement.is_void()
                     && settlement.hold.terms.expires_at_ms <= parent.timestamp_ms() + margin_ms
             };
-            if execution_height < restart.resume_height
+            if (execution_height < restart.resume_height
+                || self.is_shard_paused(&restart, shard, execution_height))
                 && let Some((transaction, _)) =
                     transactions.zip(&chunk.body.outcomes).find(|(one, outcome)| {
                         (one.from != spec.get_registrar_account(shard)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use basalt_protocol::{HaltCause, Message, SafetyMessage};
 use basalt_sim::{
-    FaultKind, Outage, PlannedRestart, Scenario, Simulation, Violation, build_rotation,
+    BlockRecord, FaultKind, Outage, PlannedRestart, Scenario, Simulation, Violation, build_rotation,
 };
 use basalt_types::{AccountId, Feature, Height, PeerId, ProtocolVersion, ShardId, ValidatorId};
 
@@ -86,6 +86,59 @@ fn executes_no_transfer_below_the_resume_height() -> TestResult {
         finalize_blocks(&mut simulation, 4)?;
         assert_eq!(simulation.find_outcome(&hash).is_some(), expected, "offset {offset}");
     }
+    Ok(())
+}
+
+/// Offers a transfer of shard 0 at each block, and returns the number of that shard's chunks above `height` before one executes.
+fn count_paused_chunks(simulation: &mut Simulation, height: Height) -> Result<usize, Violation> {
+    let is_used = |block: &BlockRecord| {
+        let mut chunks = block.chunks.iter();
+        chunks.any(|one| one.header.shard == ShardId(0) && !one.body.transactions.is_empty())
+    };
+    for nonce in 1 << 20..(1 << 20) + 40 {
+        let blocks = &simulation.blocks()[height.0 as usize..];
+        if let Some(index) = blocks.iter().position(is_used) {
+            return Ok(list_chunks(&blocks[..index], ShardId(0)).len());
+        }
+        let transfer = build_transfer(simulation, [AccountId(4), AccountId(1)], nonce, 1);
+        simulation.submit_transaction(list_replicas(simulation, ShardId(0))[0], transfer);
+        finalize_blocks(simulation, 1)?;
+    }
+    panic!("shard 0 executes no transfer");
+}
+
+#[test]
+fn shard_whose_replicas_start_after_the_resume_height_gets_its_whole_pause() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_chain(scenario)?;
+    let (height, replicas) = (simulation.head().height(), list_replicas(&simulation, ShardId(0)));
+    simulation.restart_chain(PlannedRestart { restricted_block_count: 8, ..plan_restart(0) })?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), replicas, 40 * SECOND);
+    wait_for_height(&mut simulation, height.saturating_add(11))?;
+    assert!(list_chunks(&simulation.blocks()[height.0 as usize..], ShardId(0)).is_empty());
+    simulation.run_until(90 * SECOND, |state| !state.head().ledger().is_stalled(ShardId(0)))?;
+    let chunk_count = count_paused_chunks(&mut simulation, height)?;
+    assert!(chunk_count >= 8, "{chunk_count} chunks");
+    Ok(())
+}
+
+#[test]
+fn pause_starts_again_once_the_validators_accept_transactions() -> TestResult {
+    let mut scenario = Scenario { time_confirmation_start: Duration::MAX, ..build_scenario() };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_chain(scenario)?;
+    let (height, step_ms) =
+        (simulation.head().height(), simulation.head().timestamp_ms() + 3_600_000);
+    let plan =
+        PlannedRestart { restricted_block_count: 8, downtime: 3600 * SECOND, ..plan_restart(0) };
+    simulation.restart_chain(plan)?;
+    simulation.run_until(4400 * SECOND, |state| state.head().timestamp_ms() > step_ms)?;
+    let step_height = simulation.head().height();
+    assert!(step_height > height.saturating_add(100), "the time steps at {step_height}");
+    let chunk_count = count_paused_chunks(&mut simulation, step_height)?;
+    assert!(chunk_count >= 8, "{chunk_count} chunks");
     Ok(())
 }
 
