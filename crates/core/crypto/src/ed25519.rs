@@ -24,6 +24,10 @@ pub use portable::{
 use crate::Hash;
 
 const NAMESPACE: &[u8] = b"basalt";
+/// Below this many claims, commonware builds a table of 11 kB for each, or is slower than that method.
+const MIN_UNDIVIDED_CLAIM_COUNT: usize = 256;
+/// The table of this many claims fits into the L2 cache, and needs no new mapping with its page faults.
+const MAX_TABLE_CLAIM_COUNT: usize = 64;
 
 define_byte_array! {
     /// An Ed25519 public key.
@@ -106,9 +110,20 @@ pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
 /// Like [`verify_batch`], with untrusted `hints` for the first claims.
 pub fn verify_hinted_batch(claims: &[SignatureClaim], hints: &[SignatureHint]) -> bool {
     if has_ifma() {
-        verify_with_commonware(claims)
+        claims.chunks(choose_batch_size(claims.len())).all(verify_with_commonware)
     } else {
         verify_batch_without_ifma(claims, hints)
+    }
+}
+
+/// Returns the size of the batches in which commonware verifies `claim_count` claims fastest.
+fn choose_batch_size(claim_count: usize) -> usize {
+    match claim_count {
+        0 => 1,
+        1..MIN_UNDIVIDED_CLAIM_COUNT => {
+            claim_count.div_ceil(claim_count.div_ceil(MAX_TABLE_CLAIM_COUNT))
+        }
+        _ => claim_count,
     }
 }
 
@@ -213,6 +228,23 @@ mod tests {
         let challenge = Scalar::from_bytes_mod_order(portable::compute_challenge(&claim).encode());
         claim.signature.0[32..].copy_from_slice((nonce + challenge * secret).as_bytes());
         claim
+    }
+
+    #[test]
+    fn divides_only_batches_whose_table_would_exceed_the_cache() {
+        let sizes = [0, 64, 65, 130, 255, 256, 5000].map(choose_batch_size);
+        assert_eq!(sizes, [1, 64, 33, 44, 64, 256, 5000]);
+    }
+
+    #[test]
+    fn rejects_an_invalid_claim_at_any_index_of_a_divided_batch() {
+        let claims = build_claims(130);
+        assert!(verify_batch(&claims));
+        for index in [0, 43, 44, 88, 129] {
+            let mut claims = claims.clone();
+            claims[index].digest.0[0] ^= 1;
+            assert!(!verify_batch(&claims), "index={index}");
+        }
     }
 
     #[test]
