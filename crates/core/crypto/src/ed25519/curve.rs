@@ -4,6 +4,8 @@
 //! The point types of the fast libraries cannot be built from a known `x`, which hints require.
 //! Addition is that of Hisil, Wong, Carter and Dawson, which is valid for all pairs of points.
 
+use std::ops::Range;
+
 use crrl::ed25519::Scalar;
 use crrl::field::GF25519 as FieldElement;
 
@@ -14,8 +16,21 @@ const CURVE_D: FieldElement = FieldElement::w64be(
     0x00700A4D4141D8AB,
     0x75EB4DCA135978A3,
 );
-const SCALAR_BITS: usize = 253;
+const DOUBLE_D: FieldElement = FieldElement::w64be(
+    0x2406D9DC56DFFCE7,
+    0x198E80F2EEF3D130,
+    0x00E0149A8283B156,
+    0xEBD69B9426B2F159,
+);
+/// The windows of a scalar end at this bit, because a Booth digit needs one more than its 253.
+const SCALAR_END_BIT: usize = 254;
+/// The same for a short scalar, such as a randomizer of 64 bits.
+const SHORT_SCALAR_END_BIT: usize = 65;
 const MAX_WINDOW_BITS: usize = 12;
+/// The field multiplications that add a term to a bucket.
+const TERM_COST: usize = 7;
+/// Those that sum a bucket, less those that its first term saves.
+const BUCKET_COST: usize = 11;
 
 /// A curve point.
 #[derive(Clone, Copy)]
@@ -92,6 +107,10 @@ impl Term {
         Self { scalar: bytes, halves: [(y - x).half(), (y + x).half()], product: CURVE_D * x * y }
     }
 
+    fn has_short_scalar(&self) -> bool {
+        self.scalar[SHORT_SCALAR_END_BIT / 8..].iter().all(|&byte| byte == 0)
+    }
+
     /// Returns the Booth digit of the window at `start_bit`: its top bit has a negative weight,
     /// and the top bit of the window below adds one.
     #[inline(always)]
@@ -114,6 +133,9 @@ pub(super) struct ExtendedPoint {
     t: FieldElement,
 }
 
+/// An [`ExtendedPoint`] as `y - x`, `y + x`, `2 z` and `2 d t`, prepared for several additions.
+struct Addend([FieldElement; 4]);
+
 impl ExtendedPoint {
     const IDENTITY: Self = Self {
         x: FieldElement::ZERO,
@@ -128,10 +150,22 @@ impl ExtendedPoint {
         Self { x: x[0] * y[1], y: y[0] * x[1], z: x[1] * y[1], t: x[0] * y[0] }
     }
 
-    fn add_point(&self, other: &Self) -> Self {
-        let differences = (self.y - self.x) * (other.y - other.x);
-        let sums = (self.y + self.x) * (other.y + other.x);
-        let (z, t) = ((self.z * other.z).mul2(), (CURVE_D * self.t * other.t).mul2());
+    #[inline(always)]
+    fn from_term(term: &Term, is_negated: bool) -> Self {
+        let (first, second) = (usize::from(is_negated), usize::from(!is_negated));
+        let (x, y) = (term.halves[second] - term.halves[first], term.halves[0] + term.halves[1]);
+        Self { x, y, z: FieldElement::ONE, t: x * y }
+    }
+
+    #[inline(always)]
+    fn to_addend(self) -> Addend {
+        Addend([self.y - self.x, self.y + self.x, self.z.mul2(), DOUBLE_D * self.t])
+    }
+
+    #[inline(always)]
+    fn add_point(&self, Addend([difference, sum, z, t]): &Addend) -> Self {
+        let (differences, sums) = ((self.y - self.x) * difference, (self.y + self.x) * sum);
+        let (z, t) = (self.z * z, self.t * t);
         Self::from_fractions([sums - differences, z + t], [sums + differences, z - t])
     }
 
@@ -140,10 +174,10 @@ impl ExtendedPoint {
     #[inline(always)]
     fn add_term(&mut self, term: &Term, is_negated: bool) {
         let (first, second) = (usize::from(is_negated), usize::from(!is_negated));
-        let differences = (self.y - self.x) * term.halves[first];
-        let sums = (self.y + self.x) * term.halves[second];
         let t = self.t * term.product;
         let denominators = [self.z + t, self.z - t];
+        let differences = (self.y - self.x) * term.halves[first];
+        let sums = (self.y + self.x) * term.halves[second];
         *self = Self::from_fractions(
             [sums - differences, denominators[first]],
             [sums + differences, denominators[second]],
@@ -151,7 +185,7 @@ impl ExtendedPoint {
     }
 
     fn multiply_by_power_of_two(self, exponent: usize) -> Self {
-        (0..exponent).fold(self, |point, _| point.add_point(&point))
+        (0..exponent).fold(self, |point, _| point.add_point(&point.to_addend()))
     }
 
     /// Returns whether the order of the point divides the cofactor 8.
@@ -161,28 +195,48 @@ impl ExtendedPoint {
     }
 }
 
-/// Returns the sum of each point times its scalar, by Pippenger's bucket method.
+/// Divides `bits` into the windows that need the fewest multiplications for `term_count` terms, and
+/// returns them in descending order.
+fn divide_bits(bits: Range<usize>, term_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let compute_cost = |&count: &usize| {
+        // Each of the wider windows has twice the buckets.
+        let bucket_count = (count + bits.len() % count) << (bits.len() / count - 1);
+        count * term_count * TERM_COST + bucket_count * BUCKET_COST
+    };
+    let counts = bits.len().div_ceil(MAX_WINDOW_BITS)..=bits.len() / 2;
+    let count = counts.min_by_key(compute_cost).expect("bits has several windows");
+    let get_start = move |index: usize| bits.start + index * bits.len() / count;
+    (0..count).rev().map(move |index| get_start(index)..get_start(index + 1))
+}
+
+/// Returns the sum of each point times its scalar, by Pippenger's bucket method. It is fastest if the
+/// terms with short scalars come first.
 #[multiversion::multiversion(targets("x86_64+bmi2+adx"))]
 pub(super) fn sum_terms(terms: &[Term]) -> ExtendedPoint {
-    // A window adds about half of the terms, since the others have short scalars. Summing its
-    // buckets costs about as much as 3 of those additions per bucket.
-    let count_additions = |bits: &usize| (SCALAR_BITS / bits + 1) * (terms.len() + (3 << bits)) / 2;
-    let window_bits = (2..=MAX_WINDOW_BITS).min_by_key(count_additions).expect("a width exists");
-    let mut buckets = vec![ExtendedPoint::IDENTITY; 1 << (window_bits - 1)];
-    let mut total = ExtendedPoint::IDENTITY;
-    for start_bit in (0..SCALAR_BITS + 1).step_by(window_bits).rev() {
-        for term in terms {
-            let digit = term.get_digit(start_bit, window_bits);
-            if digit != 0 {
-                buckets[digit.unsigned_abs() as usize - 1].add_term(term, digit < 0);
+    let long_terms = &terms[terms.iter().take_while(|term| term.has_short_scalar()).count()..];
+    let (mut total, mut buckets) = (ExtendedPoint::IDENTITY, Vec::<Option<ExtendedPoint>>::new());
+    for (bits, terms) in
+        [(SHORT_SCALAR_END_BIT..SCALAR_END_BIT, long_terms), (0..SHORT_SCALAR_END_BIT, terms)]
+    {
+        for window in divide_bits(bits, terms.len()) {
+            buckets.resize(1 << (window.len() - 1), None);
+            for term in terms {
+                let digit = term.get_digit(window.start, window.len());
+                let Some(index) = digit.unsigned_abs().checked_sub(1) else { continue };
+                match &mut buckets[index as usize] {
+                    Some(sum) => sum.add_term(term, digit < 0),
+                    empty => *empty = Some(ExtendedPoint::from_term(term, digit < 0)),
+                }
             }
-        }
-        total = total.multiply_by_power_of_two(window_bits);
-        let mut upper_sum = ExtendedPoint::IDENTITY;
-        for bucket in buckets.iter_mut().rev() {
-            upper_sum = upper_sum.add_point(bucket);
-            total = total.add_point(&upper_sum);
-            *bucket = ExtendedPoint::IDENTITY;
+            total = total.multiply_by_power_of_two(window.len());
+            let mut upper_sum = ExtendedPoint::IDENTITY.to_addend();
+            for bucket in buckets.iter_mut().rev() {
+                if let Some(sum) = bucket {
+                    upper_sum = sum.add_point(&upper_sum).to_addend();
+                    *bucket = None;
+                }
+                total = total.add_point(&upper_sum);
+            }
         }
     }
     total
@@ -232,15 +286,31 @@ mod tests {
     }
 
     #[test]
+    fn divides_all_bits_into_windows_that_widen_with_the_term_count() {
+        let counts = [0, 130, 1500, 1 << 20].map(|term_count| {
+            let windows = Vec::from_iter(divide_bits(65..254, term_count));
+            assert!(windows.iter().rev().flat_map(Range::clone).eq(65..254), "{windows:?}");
+            assert!(windows.iter().all(|bits| (2..=MAX_WINDOW_BITS).contains(&bits.len())));
+            windows.len()
+        });
+        assert_eq!(counts, [94, 32, 21, 16]);
+    }
+
+    #[test]
     fn sums_like_dalek_for_small_and_large_batches() {
         let inputs = Vec::from_iter(generate_encodings().take(2000).map(|bytes| (bytes, [0; 32])));
         let points = Vec::from_iter(decompress_points(&inputs).into_iter().flatten());
         let dalek_points =
             Vec::from_iter(points.iter().map(|&point| compress_point(point).decompress().unwrap()));
-        for term_count in (0..18).map(|exponent| 1 << exponent) {
-            let scalars = generate_encodings().map(|bytes| Scalar::decode_reduce(&bytes));
-            let scalars =
-                Vec::from_iter([-Scalar::ONE].into_iter().chain(scalars).take(term_count));
+        let sizes = (0..18).flat_map(|exponent| [(1 << exponent, 0), (1 << exponent, 1)]);
+        for (term_count, short_halves) in sizes.chain([(0, 0), (100, 2)]) {
+            let random = generate_encodings().skip(160);
+            let short = random.map(|bytes| Scalar::decode_reduce(&bytes[..8]));
+            let short = [Scalar::from_u64(u64::MAX), Scalar::ZERO].into_iter().chain(short);
+            let long = generate_encodings().map(|bytes| Scalar::decode_reduce(&bytes));
+            let long = [Scalar::from_u128(1 << 64), -Scalar::ONE].into_iter().chain(long);
+            let scalars = short.take(term_count * short_halves / 2).chain(long);
+            let scalars = Vec::from_iter(scalars.take(term_count));
             let terms = points.iter().cycle().zip(&scalars);
             let sum =
                 sum_terms(&Vec::from_iter(terms.map(|(&point, &scalar)| Term::new(point, scalar))));
