@@ -9,6 +9,7 @@
 mod arithmetic_tests;
 mod curve;
 mod portable;
+mod root_cache;
 
 use std::fmt;
 

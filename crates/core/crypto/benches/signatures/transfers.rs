@@ -27,9 +27,9 @@ fn measure_batch(title: &str, senders: impl Iterator<Item = u64>) {
         title,
         &[
             ("ed25519-zebra", &|| verify_with_zebra(&claims)),
-            ("verify_batch_without_ifma", &|| verify_batch_without_ifma(&claims, &[])),
+            ("without IFMA, cached roots", &|| verify_batch_without_ifma(&claims, &[])),
             ("the same with hints", &|| verify_batch_without_ifma(&claims, &hints)),
-            ("step: compute_hints", &|| compute_hints(&claims) == hints),
+            ("step: hints of cached roots", &|| compute_hints(&claims) == hints),
             ("verify_batch", &|| verify_batch(&claims)),
         ],
     );

@@ -9,6 +9,8 @@ use std::ops::Range;
 use crrl::ed25519::Scalar;
 use crrl::field::GF25519 as FieldElement;
 
+use super::root_cache::RootCache;
+
 /// The constant `d`, which is -121665 / 121666.
 const CURVE_D: FieldElement = FieldElement::w64be(
     0x52036CEE2B6FFE73,
@@ -72,20 +74,27 @@ impl CompressedPoint {
     }
 }
 
-/// Returns the point, if any, of each pair of an encoding and a hint. A hint that equals the point's
-/// `x` saves a square root, and any other hint has no effect.
-pub(super) fn decompress_points(inputs: &[([u8; 32], [u8; 32])]) -> Vec<Option<AffinePoint>> {
+/// Returns the point, if any, of each pair of an encoding and a hint. A hint or an entry of `cache` that
+/// equals the point's `x` saves a square root, and any other has no effect.
+pub(super) fn decompress_points(
+    inputs: &[([u8; 32], [u8; 32])],
+    cache: &RootCache,
+) -> Vec<Option<AffinePoint>> {
     let (mut points, mut unsolved) = (Vec::with_capacity(inputs.len()), Vec::new());
     for (index, (encoding, hint)) in inputs.iter().enumerate() {
         let compressed = CompressedPoint::new(*encoding);
-        if points.push_mut(compressed.try_solution(FieldElement::decode_reduce(hint))).is_none() {
+        let try_hint = |hint: &[u8; 32]| compressed.try_solution(FieldElement::decode_reduce(hint));
+        let point = try_hint(hint).or_else(|| try_hint(&cache.get_hint(encoding)));
+        if points.push_mut(point).is_none() {
             unsolved.push((index, compressed));
         }
     }
     let mut inverses = Vec::from_iter(unsolved.iter().map(|(_, point)| point.denominator));
     FieldElement::batch_invert(&mut inverses);
     for ((index, compressed), inverse) in unsolved.into_iter().zip(inverses) {
-        points[index] = compressed.try_solution((compressed.numerator * inverse).sqrt().0);
+        let root = (compressed.numerator * inverse).sqrt().0;
+        cache.store_hint(&inputs[index].0, &root.encode());
+        points[index] = compressed.try_solution(root);
     }
     points
 }
@@ -273,15 +282,33 @@ mod tests {
     #[test]
     fn decompresses_like_dalek_with_any_hint() {
         let inputs = Vec::from_iter(generate_encodings().take(2000).map(|bytes| (bytes, [0; 32])));
-        for (&(encoding, _), point) in inputs.iter().zip(decompress_points(&inputs)) {
+        // Many of the edge cases share a slot.
+        let cache = RootCache::new();
+        for (&(encoding, _), point) in inputs.iter().zip(decompress_points(&inputs, &cache)) {
             let expected = CompressedEdwardsY(encoding).decompress().map(|point| point.compress());
             assert_eq!(point.map(compress_point), expected, "{encoding:?}");
             let x = point.map_or(FieldElement::ONE, |point| point.x);
             let hints = [x.encode(), (-x).encode(), x.mul2().encode(), [0xff; 32]];
-            for hinted in decompress_points(&hints.map(|hint| (encoding, hint))) {
+            for hinted in decompress_points(&hints.map(|hint| (encoding, hint)), &cache) {
                 let encode = |point: AffinePoint| (point.encode_x(), compress_point(point));
                 assert_eq!(hinted.map(encode), point.map(encode), "{encoding:?}");
             }
+        }
+    }
+
+    #[test]
+    fn takes_no_square_root_for_a_point_of_the_cache() {
+        let (encoding, cache) =
+            (dalek::constants::ED25519_BASEPOINT_COMPRESSED.0, RootCache::new());
+        let decompress =
+            || decompress_points(&[(encoding, [0; 32])], &cache)[0].unwrap().encode_x();
+        let x = decompress();
+        let root = FieldElement::decode_reduce(&cache.get_hint(&encoding));
+        assert!([root.encode(), (-root).encode()].contains(&x));
+        // A further square root would replace the other solution.
+        for (entry, expected) in [(-root, -root), (root.mul2(), root)] {
+            cache.store_hint(&encoding, &entry.encode());
+            assert_eq!((decompress(), cache.get_hint(&encoding)), (x, expected.encode()));
         }
     }
 
@@ -299,7 +326,8 @@ mod tests {
     #[test]
     fn sums_like_dalek_for_small_and_large_batches() {
         let inputs = Vec::from_iter(generate_encodings().take(2000).map(|bytes| (bytes, [0; 32])));
-        let points = Vec::from_iter(decompress_points(&inputs).into_iter().flatten());
+        let points =
+            Vec::from_iter(decompress_points(&inputs, &RootCache::new()).into_iter().flatten());
         let dalek_points =
             Vec::from_iter(points.iter().map(|&point| compress_point(point).decompress().unwrap()));
         let sizes = (0..18).flat_map(|exponent| [(1 << exponent, 0), (1 << exponent, 1)]);

@@ -4,18 +4,20 @@
 //! valid if `sum(z R + z k A - z s B)` has small order. `z` has 64 bits, so a batch with an invalid
 //! signature passes with probability 2^-64 per verifier.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::LazyLock};
 
 use crrl::ed25519::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
 use super::curve::{Term, decompress_points, sum_terms};
-use super::{NAMESPACE, SignatureClaim};
+use super::{NAMESPACE, SignatureClaim, root_cache::RootCache};
 use crate::Hash;
 
 /// ed25519-zebra is faster for fewer claims than this.
 pub(super) const MIN_BUCKETED_CLAIM_COUNT: usize = 20;
+
+static ROOT_CACHE: LazyLock<RootCache> = LazyLock::new(RootCache::new);
 
 /// The `x` coordinates of the points `R` and `A` of a claim, which halve the time to verify it
 /// without AVX-512 IFMA. A wrong hint saves no time and never changes a verdict.
@@ -54,7 +56,7 @@ fn get_halves(claim: &SignatureClaim) -> &[[u8; 32]] {
 /// Returns the hint of each of `claims`.
 pub fn compute_hints(claims: &[SignatureClaim]) -> Vec<SignatureHint> {
     let PointList { inputs, key_indexes } = PointList::new(claims, &[]);
-    let points = decompress_points(&inputs);
+    let points = decompress_points(&inputs, &ROOT_CACHE);
     let encode_x = |index: usize| points[index].map_or([0; 32], |point| point.encode_x());
     (0..).zip(key_indexes).map(|(index, key_index)| [index, key_index].map(encode_x)).collect()
 }
@@ -93,7 +95,7 @@ fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec
         scalars[base_index] -= randomizer * Scalar::decode(&get_halves(claim)[1])?;
     }
     let mut terms = Vec::with_capacity(inputs.len());
-    for (point, scalar) in decompress_points(&inputs).into_iter().zip(scalars) {
+    for (point, scalar) in decompress_points(&inputs, &ROOT_CACHE).into_iter().zip(scalars) {
         terms.push(Term::new(point?, scalar));
     }
     Some(terms)
