@@ -71,6 +71,12 @@ pub fn verify_batch_without_ifma(claims: &[SignatureClaim], hints: &[SignatureHi
 
 /// Like [`super::verify_batch`], but always uses ed25519-zebra.
 pub fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
+    // A batch of one takes a quarter longer.
+    if let [SignatureClaim { public_key, digest, signature }] = claims {
+        return ed25519_zebra::VerificationKey::try_from(public_key.0)
+            .and_then(|key| key.verify(&signature.0.into(), &build_message(digest)))
+            .is_ok();
+    }
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for claim in claims {
         verifier.queue((
