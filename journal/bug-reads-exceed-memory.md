@@ -21,7 +21,8 @@ A past read that was refused for overload fell back to a replay, which can answe
 because a page serves every height that it has. Its assertions are unchanged.
 
 The case `largest-reads` runs those three at once. It failed at first, and was removed, which a reviewing model objected to. It is back, and passed three runs
-at a peak of 295 MB since the threads share four arenas. That model's flood from 40 addresses still aborted a validator in three of four runs, so the issue stays open.
+at a peak of 295 MB since the threads share four arenas. That model's flood from 40 addresses still aborted a validator in three of four runs, until bodies, reads and connections [shared one budget](read-memory-budget.md#one-budget-with-the-bodies-and-the-connections)
+(`requests_responses_and_reads_share_one_budget`, `connections_leave_reads_and_bodies_a_minimum`).
 
 Release 0.5.0 aborts in `account-reads`. With the fixes, in development builds, the reported cases peak at 152 MB (statuses), 173 MB (past reads, half of them
 refused) and 150 MB (stream), the feed grows by 85 MB, and `/healthz` takes at most 30 ms.

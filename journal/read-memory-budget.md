@@ -30,9 +30,27 @@ run peaked at 314 MB: glibc keeps the peak of each of 16 blocking threads, so 47
 loop](api-sharing.md), so the gateway uses fewer threads: 4 disk reads and 2 expansions instead of 8 and 3. In that run a small read from the flood's address also
 starved for 80 s, behind the other routes and the permits for downloads. Small reservations now have their own class and a minimum share, and chunks need no such permit.
 
-In three groups, the reads peak at 312, 299 and 350 MB (one run, development build). **All 19 at once still exceed that cap,** at over 440 MB resident. Requests,
-responses and reads have separate budgets, which add up to 512 MiB. A test in `concurrency/mod.rs` shows that as a known issue.
+In three groups, the reads then peaked at 312, 299 and 350 MB (one run, development build), but a flood of all routes from 40 addresses still aborted a validator.
+
+## One budget with the bodies and the connections
+
+That flood has 1,440 connections with slow readers, and the cap permits about 570 MB of `VmData`. The suspect was the allocator's arenas, which was wrong. A heap profile misled too:
+under heaptrack the node built few responses, and peaked at 229 MB. Sampling the unprofiled process showed `VmData` rising 150 MB more than resident memory within three seconds. JSON
+buffers grow by doubling, and their leases counted only the length. Besides, requests, responses and reads had separate budgets of together 512 MiB, and a response had no cover between the end of its scope and its lease.
+
+| Peak `VmData` in MB, one run each, development build, without a cap | 1,440 connections | 4,320 | 14,400 |
+|---|---|---|---|
+| Before | 661 | | |
+| Exact buffers that are leased inside the scope, and one pool of 192 MiB | 496 | 548 | 614 |
+| A validator's connections also count | 494 | @N@ | 493 |
+
+The first step's parts were not measured apart. A read *pins* its reservation in the pool of the bodies, and evicts unread responses for it. Reads have at most 128 MiB, so a lease of 64 MiB, the largest proof, never waits for a read.
+A fixed split would have been simpler, but would leave submissions a third of their earlier memory even without any read. Connections lower both limits by up to 96 MiB without a wait, because
+the accept loop must not wait for a read. Observers are exempt: their 131,072 connections would keep the budget at its minimum in normal use.
+
+**Cost.** Requests alone get 192 MiB instead of 256. A validator with 5,000 connections has 32 MiB for reads.
 
 **Not reserved.** A value between its load and its measurement: at most 4 disk reads, and about 85 replies of peers for each route of a client.
 The caches have their own limits in decoded bytes: 32 MiB of event pages, 16 MiB of peers' chunks, and 16 MiB of chunks for each stored shard. Each
 keeps its newest value, whatever its size. A height is expanded whole, at 136 bytes an event, because cursors and balances depend on all of it.
+The overdraft and the connections beyond 96 MiB are outside the budget too. Floods of chunks of 8 MiB were not measured.

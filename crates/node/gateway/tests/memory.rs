@@ -24,9 +24,8 @@ use cluster::Cluster;
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// The limits in `docs/api.md`.
-const MAX_REQUEST_BYTES: usize = 256 << 20;
-const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// The limit in `docs/api.md`.
+const MAX_MEMORY_BYTES: usize = 192 << 20;
 /// Requests are sent until this many have been displaced.
 const EVICTION_COUNT: usize = 16;
 
@@ -129,7 +128,7 @@ async fn assert_bounded_memory(path: &str, media_type: &str, body: &[u8]) {
     };
     while count_evictions(&cluster) < EVICTION_COUNT {
         streams.push(send_request(&cluster, &request).await);
-        assert_heap_limit(MAX_REQUEST_BYTES);
+        assert_heap_limit(MAX_MEMORY_BYTES);
     }
 
     // All are then handled at once, and no client reads the body of its response.
@@ -137,8 +136,8 @@ async fn assert_bounded_memory(path: &str, media_type: &str, body: &[u8]) {
     for stream in &mut streams {
         read_status(stream).await;
     }
-    // The heap also counts the unwritten capacity of a response's buffer, which is below its length.
-    assert_heap_limit(MAX_REQUEST_BYTES + 2 * MAX_RESPONSE_BYTES);
+    // A response gets its lease only once it is encoded.
+    assert_heap_limit(MAX_MEMORY_BYTES + (32 << 20));
 }
 
 #[test]

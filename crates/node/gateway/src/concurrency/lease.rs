@@ -3,13 +3,15 @@
 //! One client may use a whole pool. A full pool never refuses, because that would favor whoever
 //! arrived first. It evicts a lease of the client that holds the most: the least recently renewed
 //! one in that client's largest class. Classes separate the programs that share an address.
+//!
+//! Work that the node finishes by itself can *pin* units of the same pool, which are never evicted.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -67,6 +69,10 @@ impl Client {
 #[derive(Default)]
 pub(super) struct LeaseTable {
     pub unit_count: usize,
+    /// The units of the pool that no lease can have.
+    pinned_count: usize,
+    /// The units that holders outside the pool use.
+    withheld_count: usize,
     last_sequence_number: u64,
     clients: HashMap<ClientId, Client>,
     /// Each client with its `unit_count`.
@@ -163,9 +169,11 @@ pub(crate) fn get_size_class(byte_count: usize) -> u32 {
     byte_count.max(1).ilog(4)
 }
 
-/// A number of units that requesters lease.
+/// A number of units that requesters lease. Clones share them.
+#[derive(Clone)]
 pub(crate) struct LeasePool {
     capacity: usize,
+    max_pinned_count: usize,
     table: Arc<Mutex<LeaseTable>>,
     /// Also counts the evicted leases that have not been dropped yet.
     semaphore: Arc<Semaphore>,
@@ -173,31 +181,109 @@ pub(crate) struct LeasePool {
 }
 
 impl LeasePool {
-    pub fn new(capacity: usize, evictions: Counter) -> Self {
+    /// The callers of [`Self::pin_units`] must together stay within `max_pinned_count`.
+    pub fn new(capacity: usize, max_pinned_count: usize, evictions: Counter) -> Self {
         let semaphore = Arc::new(Semaphore::new(capacity));
-        Self { capacity, table: Arc::default(), semaphore, evictions }
+        Self { capacity, max_pinned_count, table: Arc::default(), semaphore, evictions }
     }
 
-    /// Leases `unit_count` units, or at most the whole pool, to the current requester. Waits only
-    /// until the requesters that it evicts have dropped their leases.
+    /// Returns a clone that counts the evictions that it causes in `evictions`.
+    pub fn with_counter(&self, evictions: Counter) -> Self {
+        Self { evictions, ..self.clone() }
+    }
+
+    /// Returns the limit on pinned units, less the withheld ones.
+    pub(super) fn get_max_pinned_count(&self) -> usize {
+        self.max_pinned_count - self.count_withheld_units(&self.table.lock())
+    }
+
+    /// Lowers the limits by `unit_count` without a wait, but that on pinned units by at most three quarters.
+    pub fn withhold_units(&self, unit_count: usize) -> WithheldUnits {
+        self.table.lock().withheld_count += unit_count;
+        drop(self.evict_for_units(0));
+        WithheldUnits { table: self.table.clone(), unit_count }
+    }
+
+    fn count_withheld_units(&self, table: &LeaseTable) -> usize {
+        table.withheld_count.min(self.max_pinned_count / 4 * 3)
+    }
+
+    /// Leases `unit_count` units, or at most all that cannot be pinned, to the current requester. Waits
+    /// only until the requesters that it evicts have dropped their leases.
     pub async fn acquire(&self, class: impl Hash, unit_count: usize) -> Lease {
-        let unit_count = unit_count.min(self.capacity);
+        let unit_count = unit_count.min(self.capacity - self.max_pinned_count);
         let key = self.register_holder(compute_class_id(class), unit_count);
         let mut lease = Lease { table: self.table.clone(), key: Mutex::new(key), _permit: None };
-        lease._permit = self.semaphore.clone().acquire_many_owned(unit_count as u32).await.ok();
+        lease._permit = self.wait_for_units(unit_count).await;
         lease
     }
 
-    /// Returns whether over a quarter of the units are leased.
+    /// Takes `unit_count` units from the leases. Waits only until the evicted ones are dropped.
+    pub(super) async fn pin_units(&self, unit_count: usize) -> PinnedUnits {
+        let mut pinned = PinnedUnits { table: self.table.clone(), unit_count, permit: None };
+        self.table.lock().pinned_count += unit_count;
+        drop(self.evict_for_units(0));
+        pinned.permit = self.wait_for_units(unit_count).await;
+        pinned
+    }
+
+    /// Returns whether over a sixth of the units are taken.
     pub fn is_busy(&self) -> bool {
-        self.semaphore.available_permits() < self.capacity - self.capacity / 4
+        self.semaphore.available_permits() < self.capacity - self.capacity / 6
+    }
+
+    async fn wait_for_units(&self, unit_count: usize) -> Option<OwnedSemaphorePermit> {
+        self.semaphore.clone().acquire_many_owned(unit_count as u32).await.ok()
+    }
+
+    fn evict_for_units(&self, unit_count: usize) -> MutexGuard<'_, LeaseTable> {
+        let mut table = self.table.lock();
+        let taken_count = table.pinned_count + self.count_withheld_units(&table);
+        // Units that were pinned under a higher limit do not reduce the leases' own part.
+        let max_unit_count = self.capacity - taken_count.min(self.max_pinned_count);
+        table.evict_leases(max_unit_count - unit_count, &self.evictions);
+        table
     }
 
     fn register_holder(&self, class_id: u64, unit_count: usize) -> LeaseKey {
         let Requester { client, eviction, .. } = Requester::get_current();
-        let mut table = self.table.lock();
-        table.evict_leases(self.capacity - unit_count, &self.evictions);
-        table.insert_holder(client, class_id, Holder { unit_count, eviction })
+        let holder = Holder { unit_count, eviction };
+        self.evict_for_units(unit_count).insert_holder(client, class_id, holder)
+    }
+}
+
+/// Restores the limits when it is dropped.
+pub(crate) struct WithheldUnits {
+    table: Arc<Mutex<LeaseTable>>,
+    unit_count: usize,
+}
+
+impl Drop for WithheldUnits {
+    fn drop(&mut self) {
+        self.table.lock().withheld_count -= self.unit_count;
+    }
+}
+
+/// Returns its units to the pool when it is dropped.
+pub(super) struct PinnedUnits {
+    table: Arc<Mutex<LeaseTable>>,
+    unit_count: usize,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl PinnedUnits {
+    /// Returns all but `unit_count` units.
+    pub fn shrink_to(&mut self, unit_count: usize) {
+        let excess_count = self.unit_count - unit_count;
+        self.table.lock().pinned_count -= excess_count;
+        self.unit_count = unit_count;
+        drop(self.permit.as_mut().and_then(|permit| permit.split(excess_count)));
+    }
+}
+
+impl Drop for PinnedUnits {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 
@@ -236,7 +322,8 @@ mod tests {
         renewed_indexes: &[usize],
         unit_count: usize,
     ) -> Vec<usize> {
-        let pool = LeasePool::new(holders.iter().map(|holder| holder.2).sum(), Counter::default());
+        let pool =
+            LeasePool::new(holders.iter().map(|holder| holder.2).sum(), 0, Counter::default());
         let mut leases = Vec::from_iter(holders.iter().map(|&(peer, class, unit_count)| {
             let requester = Requester::new(ClientId::Peer(PeerId(peer)));
             let lease = requester.clone().run_future(pool.acquire(class, unit_count));

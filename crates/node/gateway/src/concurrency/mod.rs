@@ -31,8 +31,15 @@ use crate::metrics::Metrics;
 /// Maximum time that a request waits for a permit.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const DOWNLOAD_QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The memory of request bodies, response bodies and reads together, and the part that reads can have.
+/// The rest fits the largest request, and the largest proof.
+const MEMORY_BYTES: usize = 192 << 20;
+const MAX_READ_BYTES: usize = 128 << 20;
+/// The least memory of a connection. A validator counts it in that budget, because it has little memory.
+pub(crate) const CONNECTION_BYTES: usize = 19 << 10;
 
 pub(crate) struct Limits {
+    /// These three share [`MEMORY_BYTES`].
     pub request_bytes: LeasePool,
     pub response_bytes: LeasePool,
     pub read_memory: ReadMemory,
@@ -71,14 +78,14 @@ pub(crate) struct Limits {
 impl Limits {
     /// Must be called within the runtime that serves the API.
     pub fn new(metrics: &Metrics, shard_count: u16) -> Self {
-        let create_pool =
-            |name, capacity| LeasePool::new(capacity, metrics.get_eviction_counter(name));
+        let get_counter = |name| metrics.get_eviction_counter(name);
+        let memory = LeasePool::new(MEMORY_BYTES, MAX_READ_BYTES, get_counter("response_bytes"));
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         Self {
-            request_bytes: create_pool("request_bytes", 256 << 20),
-            response_bytes: create_pool("response_bytes", 128 << 20),
-            read_memory: ReadMemory::new(128 << 20),
-            shard_streams: create_pool("streams", 512),
+            request_bytes: memory.with_counter(get_counter("request_bytes")),
+            response_bytes: memory.clone(),
+            read_memory: ReadMemory::new(memory),
+            shard_streams: LeasePool::new(512, 0, get_counter("streams")),
             expensive_polls: PollThrottle::new(thread_count),
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
             chunk_encodings: Limit::new("concurrent chunk encodings", 2, DOWNLOAD_QUEUE_TIMEOUT),
@@ -143,27 +150,49 @@ pub(crate) fn report_internal_error(error: impl std::fmt::Display) -> Problem {
 
 #[cfg(test)]
 mod tests {
+    use basalt_types::PeerId;
     use futures::FutureExt;
 
     use super::*;
 
+    const STEP_BYTES: usize = 1 << 20;
+
     #[tokio::test]
-    #[should_panic(expected = "known issue")]
-    async fn requests_responses_and_reads_together_fit_beside_the_largest_documented_state() {
-        /// 1 GB, less 3.1 million accounts.
-        const SPARE_BYTES: usize = 475_000_000;
-        const STEP_BYTES: usize = 1 << 20;
+    async fn connections_leave_reads_and_bodies_a_minimum() {
+        let pool = Limits::new(&Metrics::default(), 1).response_bytes;
+        let connections =
+            Vec::from_iter((0..16_384).map(|_| pool.withhold_units(CONNECTION_BYTES)));
+        assert_eq!(pool.get_max_pinned_count(), MAX_READ_BYTES / 4);
+        let (requester, mut leases) = (Requester::new(ClientId::Internal), Vec::new());
+        while !requester.eviction.is_cancelled() {
+            leases.push(requester.clone().run_future(pool.acquire((), STEP_BYTES)).await);
+        }
+        assert_eq!((leases.len() - 1) * STEP_BYTES, MEMORY_BYTES - MAX_READ_BYTES / 4 * 3);
+        drop(connections);
+        assert_eq!(pool.get_max_pinned_count(), MAX_READ_BYTES);
+    }
+
+    #[tokio::test]
+    async fn requests_responses_and_reads_share_one_budget() {
         let limits = Limits::new(&Metrics::default(), 1);
-        let take_all = async {
-            let mut leases = Vec::new();
-            for pool in [&limits.request_bytes, &limits.response_bytes] {
-                leases.extend(std::iter::from_fn(|| pool.acquire((), STEP_BYTES).now_or_never()));
-            }
-            // The first read beyond the budget has the overdraft.
-            let read = limits.read_memory.reserve_bytes(128 << 20).now_or_never();
-            leases.len() * STEP_BYTES + read.and_then(Result::ok).map_or(0, |()| 128 << 20)
+        let create_requester = |peer| Requester::new(ClientId::Peer(PeerId(peer)));
+        let acquire_lease = |pool: &LeasePool| {
+            let requester = create_requester(0);
+            let lease = requester.clone().run_future(pool.acquire((), STEP_BYTES));
+            Some((requester.eviction, lease.now_or_never()?))
         };
-        let byte_count = tokio::task::coop::unconstrained(run_in_memory_scope(take_all)).await;
-        assert!(byte_count <= SPARE_BYTES, "known issue: the budgets admit {byte_count} bytes");
+        let check_budget = async {
+            let pools = [&limits.request_bytes, &limits.response_bytes].into_iter().cycle();
+            let mut leases = Vec::from_iter(pools.map_while(acquire_lease));
+            assert_eq!(leases.len() * STEP_BYTES, MEMORY_BYTES);
+            let read = limits.read_memory.reserve_bytes(10 * STEP_BYTES);
+            let mut read = Box::pin(create_requester(1).run_future(read));
+            assert!((&mut read).now_or_never().is_none(), "evicted leases count until dropped");
+            leases.retain(|(eviction, _)| !eviction.is_cancelled());
+            assert_eq!(read.now_or_never(), Some(Ok(())));
+            assert_eq!((leases.len() + 10) * STEP_BYTES, MEMORY_BYTES);
+            assert!(acquire_lease(&limits.response_bytes).is_none(), "the read keeps its bytes");
+        };
+        tokio::task::coop::unconstrained(run_in_memory_scope(check_budget)).await;
     }
 }

@@ -9,6 +9,8 @@
 //! A route's small and large reservations count separately, and each kind has a minimum share, so that
 //! the programs at one address do not starve each other.
 //!
+//! Reservations are pinned in the pool of request and response bodies, so that all three have one limit.
+//!
 //! A scope must not reserve while it holds a permit that a scope with reservations can need.
 
 use std::sync::{Arc, OnceLock};
@@ -17,7 +19,7 @@ use basalt_api::{ErrorCode, Problem};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use super::lease::{Holder, LeaseKey, LeaseTable};
+use super::lease::{Holder, LeaseKey, LeasePool, LeaseTable, PinnedUnits};
 use super::{ClientId, DOWNLOAD_QUEUE_TIMEOUT, Limit, Requester, compute_class_id};
 
 const MAX_SMALL_BYTES: usize = 256 << 10;
@@ -64,13 +66,20 @@ struct Reservations {
     released: Notify,
 }
 
-struct Reservation(Arc<Reservations>, LeaseKey);
+/// A part of the current client's share.
+struct Share(Arc<Reservations>, LeaseKey);
 
-impl Drop for Reservation {
+impl Drop for Share {
     fn drop(&mut self) {
         self.0.table.lock().remove_holder(self.1);
         self.0.released.notify_waiters();
     }
+}
+
+/// The share is dropped last, so the pinned bytes never exceed the shares.
+struct Reservation {
+    pinned: PinnedUnits,
+    _share: Share,
 }
 
 fn get_current_class(byte_count: usize) -> (ClientId, u64) {
@@ -80,15 +89,15 @@ fn get_current_class(byte_count: usize) -> (ClientId, u64) {
 
 /// The budget of all reads.
 pub(crate) struct ReadMemory {
-    capacity: usize,
+    pool: LeasePool,
     reservations: Arc<Reservations>,
     overdraft: Limit,
 }
 
 impl ReadMemory {
-    pub fn new(capacity: usize) -> Self {
+    pub fn new(pool: LeasePool) -> Self {
         let overdraft = Limit::new("read beyond the budget", 1, DOWNLOAD_QUEUE_TIMEOUT);
-        Self { capacity, reservations: Arc::default(), overdraft }
+        Self { pool, reservations: Arc::default(), overdraft }
     }
 
     /// Reserves `byte_count` for the current scope.
@@ -115,11 +124,14 @@ impl ReadMemory {
             let value = Box::pin(load()).await?;
             let byte_count = count_bytes(&value);
             if byte_count <= expected_bytes {
-                reservation = reservation.map(|_replaced| {
-                    let table = &mut self.reservations.table.lock();
-                    self.insert_reservation(table, byte_count)
-                });
-            } else if let Some(excess) = self.try_reserve(byte_count - expected_bytes) {
+                if let Some(Reservation { pinned, _share: share }) = &mut reservation {
+                    pinned.shrink_to(byte_count);
+                    let smaller =
+                        self.insert_share(&mut self.reservations.table.lock(), byte_count);
+                    *share = smaller;
+                }
+            } else if let Some(share) = self.try_take_share(byte_count - expected_bytes) {
+                let excess = self.pin_share(share, byte_count - expected_bytes).await;
                 scope.reservations.lock().push(excess);
             } else if !scope.has_overdraft() {
                 // A peer whose replies keep growing causes only a few attempts.
@@ -137,9 +149,22 @@ impl ReadMemory {
         scope: &Scope,
         byte_count: usize,
     ) -> Result<Option<Reservation>, Problem> {
-        let reservation = self.try_reserve(byte_count);
-        if reservation.is_some() || scope.has_overdraft() {
-            return Ok(reservation);
+        let Some(share) = self.wait_for_share(scope, byte_count).await? else { return Ok(None) };
+        Ok(Some(self.pin_share(share, byte_count).await))
+    }
+
+    async fn pin_share(&self, share: Share, byte_count: usize) -> Reservation {
+        Reservation { pinned: self.pool.pin_units(byte_count).await, _share: share }
+    }
+
+    async fn wait_for_share(
+        &self,
+        scope: &Scope,
+        byte_count: usize,
+    ) -> Result<Option<Share>, Problem> {
+        let share = self.try_take_share(byte_count);
+        if share.is_some() || scope.has_overdraft() {
+            return Ok(share);
         }
         let wait_for_release = async {
             // A release wakes only one read of each class.
@@ -147,8 +172,8 @@ impl ReadMemory {
             let _guard = self.overdraft.lock_class_queue(client, class_id).await;
             loop {
                 let released = self.reservations.released.notified();
-                match self.try_reserve(byte_count) {
-                    Some(reservation) => return reservation,
+                match self.try_take_share(byte_count) {
+                    Some(share) => return share,
                     None => released.await,
                 }
             }
@@ -166,7 +191,7 @@ impl ReadMemory {
         Box::pin(async {
             tokio::select! {
                 biased;
-                reservation = wait_for_release => Ok(Some(reservation)),
+                share = wait_for_release => Ok(Some(share)),
                 () = wait_for_shared_overdraft => Ok(None),
                 permit = self.overdraft.acquire() => {
                     _ = scope.overdraft.set(permit.map_err(|_| self.build_problem())?);
@@ -178,28 +203,32 @@ impl ReadMemory {
         .await
     }
 
-    fn try_reserve(&self, byte_count: usize) -> Option<Reservation> {
+    fn try_take_share(&self, byte_count: usize) -> Option<Share> {
         let (client, class_id) = get_current_class(byte_count);
+        let capacity = self.pool.get_max_pinned_count();
         let mut table = self.reservations.table.lock();
         let (client_bytes, class_bytes) = table.count_units(client, class_id);
         let [total_bytes, client_bytes, class_bytes] =
             [table.unit_count, client_bytes, class_bytes].map(|sum| sum.saturating_add(byte_count));
         let has_share =
-            total_bytes.saturating_add(client_bytes).saturating_add(class_bytes) <= self.capacity;
-        let has_minimum = class_bytes <= self.capacity / MIN_SHARE_DIVISOR
-            && total_bytes <= self.capacity / 4 * 3;
-        (has_share || has_minimum).then(|| self.insert_reservation(&mut table, byte_count))
+            total_bytes.saturating_add(client_bytes).saturating_add(class_bytes) <= capacity;
+        let has_minimum =
+            class_bytes <= capacity / MIN_SHARE_DIVISOR && total_bytes <= capacity / 4 * 3;
+        (has_share || has_minimum).then(|| self.insert_share(&mut table, byte_count))
     }
 
-    /// Ignores the shares.
-    fn insert_reservation(&self, table: &mut LeaseTable, byte_count: usize) -> Reservation {
+    /// Ignores the limits.
+    fn insert_share(&self, table: &mut LeaseTable, byte_count: usize) -> Share {
         let (client, class_id) = get_current_class(byte_count);
         let holder = Holder { unit_count: byte_count, eviction: Default::default() };
-        Reservation(self.reservations.clone(), table.insert_holder(client, class_id, holder))
+        Share(self.reservations.clone(), table.insert_holder(client, class_id, holder))
     }
 
     fn build_problem(&self) -> Problem {
-        let detail = format!("the node is at its limit of {} bytes for reads", self.capacity);
+        let detail = format!(
+            "the node is at its limit of {} bytes for reads",
+            self.pool.get_max_pinned_count()
+        );
         Problem::new(ErrorCode::Overloaded, detail)
     }
 }
@@ -218,6 +247,10 @@ mod tests {
     const CAPACITY: usize = 3000;
     const STEP: Duration = Duration::from_millis(10);
 
+    fn create_memory() -> ReadMemory {
+        ReadMemory::new(LeasePool::new(CAPACITY, CAPACITY, Default::default()))
+    }
+
     fn run_read<F: Future>(peer: u16, route_id: u64, read: F) -> impl Future<Output = F::Output> {
         let requester = Requester { route_id, ..Requester::new(ClientId::Peer(PeerId(peer))) };
         requester.run_future(async { run_in_memory_scope(read).await })
@@ -226,7 +259,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn growing_reads_of_unknown_size_all_finish_within_their_share() {
         const VALUE_BYTES: usize = 200;
-        let memory = ReadMemory::new(CAPACITY);
+        let memory = create_memory();
         let (held_bytes, peak_bytes) = (AtomicUsize::new(0), AtomicUsize::new(0));
         let read_values = async || {
             for _ in 0..4 {
@@ -243,7 +276,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn read_above_the_capacity_succeeds_alone_with_its_nested_scopes() {
-        let memory = ReadMemory::new(CAPACITY);
+        let memory = create_memory();
         let read = async {
             futures::try_join!(memory.reserve_bytes(CAPACITY), memory.reserve_bytes(CAPACITY))?;
             run_in_memory_scope(memory.reserve_bytes(10 * CAPACITY)).await
@@ -253,7 +286,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn small_read_passes_a_flood_of_its_own_client_on_many_routes() {
-        let memory = ReadMemory::new(CAPACITY);
+        let memory = create_memory();
         let hold_bytes = async || {
             _ = memory.reserve_bytes(100).await;
             sleep(2 * DOWNLOAD_QUEUE_TIMEOUT).await;
@@ -265,7 +298,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn flood_is_refused_and_delays_no_other_client_or_route() {
-        let memory = ReadMemory::new(CAPACITY);
+        let memory = create_memory();
         let hold_bytes = async || {
             memory.reserve_bytes(100).await?;
             sleep(2 * DOWNLOAD_QUEUE_TIMEOUT).await;

@@ -1,6 +1,6 @@
 //! Leases of the memory that request and response bodies occupy.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
@@ -68,25 +68,25 @@ pub(super) async fn receive_body(
     Ok((buffer.into(), Some(lease)))
 }
 
-/// Makes a large `response` hold a lease until it is sent. Each sent frame renews the lease, so the
-/// responses that nobody reads are evicted first.
-pub(super) async fn lease_response(gateway: &Gateway, mut response: Response) -> Response {
+/// Makes a large `response` hold a lease until it is sent, unless it has one. Each sent frame renews the
+/// lease, so the responses that nobody reads are evicted first.
+pub(super) async fn lease_response(gateway: &Gateway, response: Response) -> Response {
     let byte_count = response.body().size_hint().exact().unwrap_or(0) as usize;
     if byte_count <= FRAME_BYTES {
         return response;
     }
+    let (mut parts, body) = response.into_parts();
+    let buffer = axum::body::to_bytes(body, byte_count).await.expect("a sized body is a buffer");
+    // A buffer that has grown by doubling has up to twice the leased size.
+    let buffer = Vec::from(buffer).into_boxed_slice();
     let pool = &gateway.limits.response_bytes;
-    let lease = Arc::new(pool.acquire(get_size_class(byte_count), byte_count).await);
-    let split_buffer = move |buffer: Bytes| {
-        let lease = lease.clone();
-        stream::iter((0..buffer.len()).step_by(FRAME_BYTES)).map(move |offset| {
-            lease.renew();
-            // An unsent slice would keep the whole buffer allocated after the lease has ended.
-            let frame = &buffer[offset..buffer.len().min(offset + FRAME_BYTES)];
-            Ok::<_, axum::Error>(Bytes::copy_from_slice(frame))
-        })
-    };
-    response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());
-    response
-        .map(|body| Body::from_stream(body.into_data_stream().map_ok(split_buffer).try_flatten()))
+    let lease = pool.acquire(get_size_class(byte_count), byte_count).await;
+    let frames = stream::iter((0..byte_count).step_by(FRAME_BYTES)).map(move |offset| {
+        lease.renew();
+        // An unsent slice would keep the whole buffer allocated after the lease has ended.
+        let frame = &buffer[offset..byte_count.min(offset + FRAME_BYTES)];
+        Ok::<_, Infallible>(Bytes::copy_from_slice(frame))
+    });
+    parts.headers.insert(CONTENT_LENGTH, byte_count.into());
+    Response::from_parts(parts, Body::from_stream(frames))
 }

@@ -9,6 +9,7 @@ use axum::http::{Method, header::CONNECTION};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use basalt_api::{ErrorCode, Problem, limits::MAX_WAIT_MS};
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, sleep};
 
 use super::codec::{ApiError, ApiResult};
@@ -93,6 +94,8 @@ pub(super) async fn guard_request(
         gateway.check_branch(ErrorCode::ShardUnavailable)?;
         Ok(response)
     };
+    // The scope's reservations cover the response until it has its lease.
+    let respond = respond.and_then(|response| body::lease_response(&gateway, response).map(Ok));
     tokio::select! {
         biased;
         result = run_in_memory_scope(respond) => result,

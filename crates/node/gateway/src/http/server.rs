@@ -15,7 +15,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::{TlsIdentity, authorization::Authenticator, connection::Connection};
-use crate::concurrency::{ConnectionPool, Requester};
+use crate::concurrency::{CONNECTION_BYTES, ConnectionPool, Requester};
 use crate::{AccessControl, Gateway};
 
 /// Closes a connection without a complete request header. It exceeds the idle timeouts of common
@@ -138,7 +138,8 @@ impl Gateway {
     }
 
     async fn run_connection(self: Arc<Self>, protocol: impl Future<Output = io::Result<()>>) {
-        let eviction = Requester::get_current().eviction;
+        let (eviction, memory) = (Requester::get_current().eviction, &self.limits.response_bytes);
+        let _withheld = self.validator.map(|_| memory.withhold_units(CONNECTION_BYTES));
         tokio::select! {
             // After an eviction, one more poll lets a waiting request send its error response.
             biased;

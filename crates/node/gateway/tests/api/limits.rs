@@ -154,11 +154,12 @@ async fn full_node_refuses_new_clients_and_keeps_the_established_ones() {
 async fn unread_responses_are_evicted_at_the_memory_limit() {
     let server = Server::start(100).await;
     let (path, mut downloads) = (server.store_checkpoint(), Vec::new());
-    for _ in 0..20 {
+    // The connections take a part of the 24th response's memory.
+    for _ in 0..27 {
         downloads.push(server.start_download(&path).await);
     }
     assert_eq!(server.count_evictions("response_bytes"), 4);
-    assert!(read_until_closed(&mut downloads[19]).await.len() > CHECKPOINT_BYTES);
+    assert!(read_until_closed(&mut downloads[26]).await.len() > CHECKPOINT_BYTES);
     server.assert_available().await;
 }
 
@@ -180,7 +181,7 @@ async fn incomplete_bodies_are_evicted_at_the_memory_limit() {
     let mut uploads = Vec::new();
     while server.count_evictions("request_bytes") == 0 {
         uploads.push(server.send_text(&request).await);
-        assert!(uploads.len() < 100, "256 MiB hold 64 bodies");
+        assert!(uploads.len() < 100, "192 MiB hold 48 bodies");
     }
     server.assert_available().await;
 }
