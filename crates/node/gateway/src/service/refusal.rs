@@ -207,7 +207,7 @@ impl Gateway {
         Box::pin(self.refuse_repeated_openings(&unsigned, &mut explanations, &view)).await;
         for problem in explanations.iter_mut().filter_map(|explanation| explanation.as_mut().err())
         {
-            problem.height = Some(view.height());
+            problem.height.get_or_insert(view.height());
         }
         Ok((view.height(), explanations))
     }
@@ -223,8 +223,9 @@ impl Gateway {
     }
 
     async fn read_sender(self: &Arc<Self>, sender: AccountId, view: &Arc<BlockView>) -> SenderRead {
-        self.check_account_exists(sender, view)
-            .map_err(|problem| Problem::new(ErrorCode::UnknownSender, problem.detail))?;
+        self.check_account_exists(sender, view).map_err(|problem| {
+            Problem::new(ErrorCode::UnknownSender, problem.detail).with_height(view.height())
+        })?;
         let (view, proof) = self.fetch_account(sender, view.clone(), true).await?;
         Ok((view, proof.account))
     }
@@ -259,6 +260,7 @@ impl Gateway {
     }
 
     /// Checks the replay key, the signatures, the status and any suspension of `signed` against `accounts`, which has its signers.
+    /// A refusal names the height that its account was read at, because a later block may have removed its cause.
     fn check_authority(
         &self,
         signed: &SignedTransaction,
@@ -274,7 +276,9 @@ impl Gateway {
         let find_authority = |signer| Some(&accounts[&signer].as_ref().ok()?.1.authority);
         let verify = || verify_signatures(signed, self.spec.signing_domain(), find_authority);
         let Transaction { from, replay_key, .. } = signed.transaction;
-        match account.authority.validate_replay_key(replay_key, height.next(), max_expiry_blocks) {
+        let replay_result =
+            account.authority.validate_replay_key(replay_key, height.next(), max_expiry_blocks);
+        let result = match replay_result {
             Err(error @ NonceError::SequenceUsed { .. }) => {
                 Err(Problem::new(ErrorCode::SequenceUsed, error))
             }
@@ -282,7 +286,15 @@ impl Gateway {
             Err(error @ NonceError::TooHigh { .. }) => {
                 Err(Problem::new(ErrorCode::NonceTooHigh, error))
             }
-            _ if let Err(error) = verify() => Err(Problem::new(ErrorCode::InvalidSignature, error)),
+            _ if let Err(error) = verify() => {
+                let (view, _) = read_account(match error {
+                    TransactionError::SignatureCount { account, .. }
+                    | TransactionError::InvalidCoSignature { account } => account,
+                    _ => from,
+                })?;
+                let problem = Problem::new(ErrorCode::InvalidSignature, error);
+                return Err(problem.with_height(view.height()));
+            }
             _ if let Err(error) =
                 validate_sender_status(&self.spec, from, &account.authority, height.next()) =>
             {
@@ -297,7 +309,8 @@ impl Gateway {
             Ok(()) => {
                 check_suspension(&self.spec, &signed.transaction.operation, &account.authority)
             }
-        }
+        };
+        result.map_err(|problem| problem.with_height(height))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use basalt_api::{Disposition, TransactionState};
+use basalt_api::{BatchRequest, BatchResponse, Disposition, TransactionState};
 use basalt_runtime::testing::{build_hold, derive_account_key};
 use basalt_types::{AccountId, Operation};
 
@@ -52,4 +52,37 @@ async fn submits_a_transfer_to_an_unknown_recipient_only_after_the_read_barrier(
     cluster.network.lock().barrier_height = barrier_height;
     let response = cluster.submit_transaction(0, &transfer, "").await.unwrap();
     assert_eq!(response.status.state, TransactionState::Accepted);
+}
+
+#[tokio::test]
+async fn refusal_names_the_height_of_its_cause_on_a_node_that_catches_up() {
+    let mut cluster = start_gateways();
+    let (sender, barrier_height) = (AccountId(2), cluster.ledger.ledger().height());
+    let rotate_key = |cluster: &mut Cluster, signer, owner, nonce| {
+        let public_key = derive_account_key(owner).get_public_key();
+        let signed =
+            cluster.ledger.sign_operation(sender, nonce, Operation::RotateKey { public_key });
+        let signed = cluster
+            .ledger
+            .sign_with_key(signed.signed.transaction.clone(), &derive_account_key(signer));
+        cluster.finalize_block(&[signed], &[]);
+    };
+    // A second sender prevents the check that precedes the routing.
+    let transactions = [sender, AccountId(4)]
+        .map(|from| cluster.ledger.sign_transfer(from, AccountId(3), 5, 2))
+        .map(|transfer| TransactionJson::from_signed(cluster.spec(), &transfer.signed));
+    let batch =
+        BatchRequest { chain_id: *cluster.spec().chain_id(), transactions: transactions.into() };
+    cluster.nodes[OBSERVER].is_paused = true;
+    rotate_key(&mut cluster, sender, AccountId(3), 0);
+    let invalid_height = cluster.ledger.ledger().height();
+    // The node examines the refusal, and waits for the block that the replica has read the account at.
+    cluster.network.lock().barrier_height = Some(barrier_height);
+    let request = cluster.client.post(cluster.format_url(OBSERVER, routes::TRANSACTION_BATCH));
+    let response = tokio::spawn(send_request::<BatchResponse>(request.json(&batch)));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    cluster.nodes[OBSERVER].is_paused = false;
+    rotate_key(&mut cluster, AccountId(3), sender, 1);
+    let problem = response.await.unwrap().unwrap().results.remove(0).error.unwrap();
+    assert_eq!((problem.code, problem.height), (ErrorCode::InvalidSignature, Some(invalid_height)));
 }
