@@ -8,8 +8,8 @@ For an unused id, the cause of the failure decides:
 
 | Cause | Examples | Result |
 |---|---|---|
-| Invalid | An unopened recipient, an ended hold, an id outside its window | No effect at once, because no earlier attempt can apply |
-| Refused | A freeze, a wrong key, a missing co-signature, a closed recipient | No effect after 66 blocks or the order's deadline |
+| Invalid | An unopened recipient, an ended hold, an id that is too early | No effect at once, because no earlier attempt can apply |
+| Refused | A freeze, a wrong key, a missing co-signature, a closed recipient, an expired id | No effect after 66 blocks or the order's deadline |
 | Undetermined | A signer, a key file or a node fails | Unknown at once |
 
 A submission of signed bytes reaches the same height through `postpone_expiry`, so that a batch needs no look-up for each attempt.

@@ -287,7 +287,7 @@ impl Client {
     /// comes from the registrar account that has used the id, or else from the one that it selects.
     ///
     /// It rejects the payment only if no earlier call can have an effect. Otherwise the submission
-    /// of the attempt decides.
+    /// of the attempt decides, or for an expired id a wait for the attempts of its successors.
     pub async fn prepare_payment(
         &self,
         sender: &Sender,
@@ -296,32 +296,38 @@ impl Client {
     ) -> Result<Attempt, ClientError> {
         let is_new = take_new_id(payment_id);
         self.validate_operation(sender.account, &operation).await?;
-        apply_deadline(self.options.read_timeout, async {
+        let (from, result) = apply_deadline(self.options.read_timeout, async {
             let used_id = (!is_new).then_some(payment_id);
             let sender = &self.select_order_sender(sender, used_id, &operation).await?;
-            let rejection = match self.build_checked_attempt(sender, payment_id, &operation).await {
-                Err(ClientError::Rejected(rejection)) if !is_new => rejection,
-                result => return result,
-            };
-            let mut key =
-                PaymentKey { from: self.select_sender(sender, payment_id, &operation), payment_id };
-            let cause = match rejection.get_cause() {
-                FailureCause::Refused => FailureCause::Undetermined,
-                cause => cause,
-            };
-            match self.decide_order(key, operation.find_deadline_ms(), cause, None).await? {
-                Verdict::NoEffect => return Err(rejection.into()),
-                Verdict::Executed(receipt) => {
-                    key = PaymentKey {
-                        from: receipt.id.from,
-                        payment_id: receipt.payment_id.unwrap_or(payment_id),
-                    };
-                }
-                Verdict::Unknown(_) => {}
-            }
-            Ok(self.build_attempt(key.from, key.payment_id, operation))
+            let result = self.build_checked_attempt(sender, payment_id, &operation).await;
+            Ok::<_, ClientError>((self.select_sender(sender, payment_id, &operation), result))
         })
-        .await
+        .await?;
+        let rejection = match result {
+            Err(ClientError::Rejected(rejection)) if !is_new => rejection,
+            result => return result,
+        };
+        // No submission under an expired id would decide its successors.
+        let is_expired = matches!(rejection, Rejection::PaymentIdExpired { .. });
+        let (cause, timeout) = match rejection.get_cause() {
+            cause if is_expired => (cause, self.options.transaction_timeout),
+            FailureCause::Refused => (FailureCause::Undetermined, self.options.read_timeout),
+            cause => (cause, self.options.read_timeout),
+        };
+        let key = PaymentKey { from, payment_id };
+        let decision = self.decide_order(key, operation.find_deadline_ms(), cause, None);
+        match apply_deadline(timeout, decision).await? {
+            Verdict::NoEffect => Err(rejection.into()),
+            Verdict::Executed(receipt) => {
+                let payment_id = receipt.payment_id.unwrap_or(payment_id);
+                Ok(self.build_attempt(receipt.id.from, payment_id, operation))
+            }
+            Verdict::Unknown(reason) if is_expired => {
+                let attempt = self.build_attempt(from, payment_id, operation);
+                Err(self.build_unknown(&attempt, None, reason))
+            }
+            Verdict::Unknown(_) => Ok(self.build_attempt(from, payment_id, operation)),
+        }
     }
 
     /// Returns the account that sends `operation`. The id of an opening selects its registrar account.

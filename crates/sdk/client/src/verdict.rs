@@ -51,7 +51,8 @@ pub(crate) fn take_new_id(payment_id: PaymentId) -> bool {
 pub enum FailureCause {
     /// None of them can apply, as for a recipient that has never been opened.
     Invalid,
-    /// The ledger's state or the keys refuse this call, but may have permitted those.
+    /// The ledger's state or the keys refuse this call, but may have permitted those. Or its id has
+    /// expired, and they may have a successor.
     Refused,
     /// Nothing, as for an outage of a signer.
     Undetermined,
@@ -62,7 +63,6 @@ impl Rejection {
         match self {
             Self::InvalidOperation(_)
             | Self::UnknownSender { .. }
-            | Self::PaymentIdExpired { .. }
             | Self::PaymentIdTooEarly { .. }
             | Self::OpeningsSuspended { .. }
             | Self::OpeningPrecedesRestart { .. } => FailureCause::Invalid,
@@ -127,7 +127,7 @@ impl Client {
         Ok(match result {
             Ok(verdict) => verdict,
             // A client that follows 1,024 successors continues under another first id.
-            Err(ClientError::TooManySuccessors { .. }) if cause == FailureCause::Invalid => {
+            Err(ClientError::TooManySuccessors { .. }) if cause != FailureCause::Undetermined => {
                 Verdict::NoEffect
             }
             Err(ClientError::Unavailable { last_error, .. }) => Verdict::Unknown(*last_error),

@@ -64,17 +64,25 @@ async fn rejects_a_stored_attempt_only_once_later_ones_have_expired() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn rejects_no_expired_id_whose_successor_is_in_flight() {
-    let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
-    let (client, id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
-    network.chain.lock().pass_payment_window();
-    let successor = derive_successor_id(client.spec(), id);
-    let in_flight =
-        client.prepare_payment(&create_sender(), successor, transfer.clone()).await.unwrap();
-    let result = client.execute_payment(&create_sender(), id, transfer).await;
-    let is_live = client.get_verified_height() < in_flight.transaction.expiry_height;
-    assert!(!(is_live && matches!(result, Err(ClientError::Rejected(_)))), "known issue");
+    for is_preparation in [false, true] {
+        let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
+        let (client, id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
+        network.chain.lock().pass_payment_window();
+        let (sender, successor) = (create_sender(), derive_successor_id(client.spec(), id));
+        let in_flight = client.prepare_payment(&sender, successor, transfer.clone()).await.unwrap();
+        let error = match is_preparation {
+            true => client.prepare_payment(&sender, id, transfer).await.err(),
+            false => client.execute_payment(&sender, id, transfer).await.err(),
+        };
+        let expected = Rejection::PaymentIdExpired { payment_id: id };
+        assert!(
+            matches!(&error, Some(ClientError::Rejected(one)) if *one == expected),
+            "{error:?}"
+        );
+        network.queue_attempt(&in_flight);
+        assert_eq!(network.get_received_amount(), 0, "is_preparation {is_preparation}");
+    }
 }
 
 #[tokio::test]
