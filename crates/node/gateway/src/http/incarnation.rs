@@ -3,18 +3,30 @@
 //! A restart gives the heights above it other blocks. A client that continued from such a height would
 //! keep its undone transfers, and miss those that replace them.
 
-use axum::extract::Request;
-use axum::http::HeaderValue;
+use std::convert::Infallible;
+
+use axum::extract::{FromRequestParts, Request};
+use axum::http::{HeaderValue, request::Parts};
 use axum::response::Response;
 use basalt_api::routes::{EVENTS, INCARNATION_HEADER};
 use basalt_api::{Encoded, ErrorCode, Problem};
 use basalt_types::Hash;
 
 use super::codec::{ApiError, ApiResult, take_query_parameter};
-use crate::Gateway;
+use crate::{Gateway, service::ClientKind};
 
 /// Replaces the header for a client that cannot set one, such as a browser's `EventSource`.
 const INCARNATION_PARAMETER: &str = "incarnation";
+
+/// The SDKs always name their incarnation. Other clients need to only after a restart, from which on
+/// the two kinds have the same rules.
+impl<S: Sync> FromRequestParts<S> for ClientKind {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(if parts.headers.contains_key(INCARNATION_HEADER) { Self::Sdk } else { Self::Plain })
+    }
+}
 
 pub(super) fn mark_response(gateway: &Gateway, response: &mut Response) {
     let value = HeaderValue::try_from(gateway.spec.incarnation_id().to_string());

@@ -1,5 +1,7 @@
 //! Routes that submit transactions and report their status.
 
+use std::sync::Arc;
+
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use basalt_api::limits::MAX_STATUS_IDS;
@@ -8,14 +10,18 @@ use basalt_api::{
     ReadQuery, StatusRequest, StatusResponse, SubmitRequest, TransactionIdText, TransactionQuery,
     TransactionResponse, TransactionState, WaitStage, routes, schema,
 };
-use basalt_types::{Hash, Operation, SignedTransaction};
+use basalt_types::{Hash, Operation, SignedTransaction, TransactionId};
 use tokio::time::Instant;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query, resolve_wait_timeout};
-use crate::access::Caller;
 use crate::routing::build_unavailable_problem;
-use crate::{Gateway, concurrency::check_item_count, service::Confirmation};
+use crate::{
+    Gateway,
+    concurrency::check_item_count,
+    service::{ClientKind, Confirmation},
+};
+use crate::{access::Caller, chain_view::BlockView};
 
 /// The JSON form of [`StatusRequest`], with the form of each id.
 #[derive(serde::Deserialize)]
@@ -55,6 +61,7 @@ pub(super) async fn submit_transaction(
     State(gateway): GatewayState,
     Extension(caller): Extension<Caller>,
     Query(query): Query<TransactionQuery>,
+    kind: ClientKind,
     body: Body<SubmitRequest, (Hash, SignedTransaction)>,
 ) -> ApiResult<(StatusCode, Json<TransactionResponse>)> {
     let wait = resolve_wait(&query);
@@ -64,10 +71,10 @@ pub(super) async fn submit_transaction(
     }])?;
     let (chain_id, (transactions, key_problems)) = match body {
         Body::Json(SubmitRequest { chain_id, transaction }) => {
-            (chain_id, gateway.convert_transactions(&[transaction], query.min_height).await?)
+            (chain_id, gateway.convert_transactions(&[transaction], query.min_height, kind).await?)
         }
         Body::Binary((chain_id, signed)) => {
-            let key_problems = gateway.list_key_problems(std::slice::from_ref(&signed));
+            let key_problems = gateway.list_key_problems(std::slice::from_ref(&signed), kind);
             (chain_id, (vec![signed], key_problems))
         }
     };
@@ -147,19 +154,20 @@ pub(super) async fn submit_batch(
     Extension(caller): Extension<Caller>,
     Query(query): Query<ReadQuery>,
     format: Format,
+    kind: ClientKind,
     body: Body<BatchRequest, BinaryBatch>,
 ) -> ApiResult<Response> {
     let (batch, key_problems) = match body {
         Body::Json(BatchRequest { chain_id, transactions }) => {
             caller.check_senders(transactions.iter().map(|transaction| transaction.from))?;
             let (transactions, key_problems) =
-                gateway.convert_transactions(&transactions, query.min_height).await?;
+                gateway.convert_transactions(&transactions, query.min_height, kind).await?;
             (BinaryBatch { chain_id, transactions }, key_problems)
         }
         Body::Binary(batch) => {
             caller
                 .check_senders(batch.transactions.iter().map(|signed| signed.transaction.from))?;
-            let key_problems = gateway.list_key_problems(&batch.transactions);
+            let key_problems = gateway.list_key_problems(&batch.transactions, kind);
             (batch, key_problems)
         }
     };
@@ -213,6 +221,28 @@ fn has_party(gateway: &Gateway, caller: &Caller, response: &TransactionResponse)
         || operation.find_hold_terms().is_some_and(|terms| caller.has_account(terms.settler))
 }
 
+/// Returns `view` or a later block, as of which `caller` is a [party](has_party) to the transaction `id`.
+/// The refusal after `None` is final, so that needs the read barrier and more than a replica's claim.
+async fn find_party_view(
+    gateway: &Arc<Gateway>,
+    caller: &Caller,
+    id: TransactionId,
+    view: Arc<BlockView>,
+) -> Result<Option<Arc<BlockView>>, Problem> {
+    let check_view = async |view: Arc<BlockView>, confirmation| match gateway
+        .read_transaction(id, view.clone(), None, false, confirmation)
+        .await
+    {
+        Ok(response) => Ok(has_party(gateway, caller, &response).then_some(view)),
+        Err(problem) if problem.retryable => Err(problem),
+        Err(_) => Ok(None),
+    };
+    match check_view(view, Confirmation::ExpiredOnly).await? {
+        None => check_view(gateway.select_head(None).await?.view, Confirmation::EveryAbsence).await,
+        view => Ok(view),
+    }
+}
+
 /// Get the status of a transaction
 #[utoipa::path(get, path = routes::TRANSACTION, tag = "transactions",
     params(("id" = schema::TransactionId, Path), TransactionQuery),
@@ -225,15 +255,10 @@ pub(super) async fn get_transaction(
     Query(query): Query<TransactionQuery>,
 ) -> ApiResult<Response> {
     let wait = resolve_wait(&query);
-    let view = gateway.select_head(query.min_height).await?.view;
+    let mut view = gateway.select_head(query.min_height).await?.view;
     let confirmation = Confirmation::ExpiredOnly;
     if let Err(refusal) = caller.check_accounts([text.id.from]) {
-        let read = gateway.read_transaction(text.id, view.clone(), None, false, confirmation);
-        match Box::pin(read).await {
-            Ok(response) if has_party(&gateway, &caller, &response) => {}
-            Err(problem) if problem.retryable => return Err(problem.into()),
-            _ => return Err(refusal.into()),
-        }
+        view = Box::pin(find_party_view(&gateway, &caller, text.id, view)).await?.ok_or(refusal)?;
     }
     let response = gateway
         .read_transaction(text.id, view, wait, query.proof == Some(true), confirmation)

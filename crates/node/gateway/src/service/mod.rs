@@ -43,6 +43,7 @@ pub(crate) use blocks::BlockCache;
 pub(crate) use events::EventSource;
 pub(crate) use idle_streams::StreamBatch;
 pub(crate) use lookup::Confirmation;
+pub(crate) use submit::ClientKind;
 pub(crate) use submit::SubmissionBatch;
 pub(crate) use wait::StatusBatch;
 

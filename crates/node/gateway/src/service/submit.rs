@@ -58,6 +58,14 @@ pub(crate) struct Submission {
 /// The errors of [`Gateway::check_key_proofs`], by position in the request.
 pub(crate) type KeyProblems = BTreeMap<usize, Problem>;
 
+/// Whether the sender of a request has checked the proofs of its new keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ClientKind {
+    /// An SDK from release 0.5.0 on. It checks them, but omits them where a node of 0.4.0 could refuse them.
+    Sdk,
+    Plain,
+}
+
 /// The transactions of a shard are sent in one query for each class, so that none waits for another's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum SubmissionClass {
@@ -219,6 +227,7 @@ impl Gateway {
         self: &Arc<Self>,
         transactions: &[TransactionJson],
         min_height: Option<Height>,
+        kind: ClientKind,
     ) -> Result<(Vec<SignedTransaction>, KeyProblems), Problem> {
         let has_unknown_currency =
             || transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err());
@@ -228,7 +237,7 @@ impl Gateway {
         for (index, json) in transactions.iter().enumerate() {
             let signed = json.to_signed(&self.spec)?;
             if let Err(problem) =
-                self.check_key_proofs(&signed.transaction, &json.list_key_proofs())
+                self.check_key_proofs(&signed.transaction, &json.list_key_proofs(), kind)
             {
                 key_problems.insert(index, problem);
             }
@@ -240,8 +249,13 @@ impl Gateway {
     }
 
     /// Checks the `transactions` of a binary body, which has no key proofs.
-    pub(crate) fn list_key_problems(&self, transactions: &[SignedTransaction]) -> KeyProblems {
-        let results = transactions.iter().map(|one| self.check_key_proofs(&one.transaction, &[]));
+    pub(crate) fn list_key_problems(
+        &self,
+        transactions: &[SignedTransaction],
+        kind: ClientKind,
+    ) -> KeyProblems {
+        let results =
+            transactions.iter().map(|one| self.check_key_proofs(&one.transaction, &[], kind));
         results.enumerate().filter_map(|(index, result)| Some((index, result.err()?))).collect()
     }
 
@@ -250,13 +264,19 @@ impl Gateway {
         &self,
         transaction: &Transaction,
         proofs: &[Signature],
+        kind: ClientKind,
     ) -> Result<(), Problem> {
+        // Every node that knows key proofs accepts those of an opening and a rotation.
+        let is_required = || {
+            requires_key_proofs(&self.spec, transaction)
+                || (kind == ClientKind::Plain && transaction.find_feature().is_none())
+        };
         let keys = list_new_keys(&transaction.operation);
         let is_unproved = |(&key, &proof)| ProvenKey::new(key, proof).is_none();
         let detail = match (keys.len(), proofs.len()) {
             (0, 0) => return Ok(()),
             (0, _) => "key_proof belongs only to an operation with new keys",
-            (_, 0) if requires_key_proofs(&self.spec, transaction) => {
+            (_, 0) if is_required() => {
                 "a new public_key needs its key_proof, in a JSON body; `basalt key show FILE --json` \
                  prints both"
             }

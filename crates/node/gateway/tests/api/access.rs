@@ -486,6 +486,23 @@ async fn revocation_ends_a_stream_within_its_page() {
 }
 
 #[tokio::test]
+async fn lagging_node_does_not_forbid_a_settler_its_hold() {
+    let mut server = Server::start().await;
+    let hold = build_hold(&[(OTHER.0, 3, 0, 1)], OWN, 60_000);
+    let id = create_key(OTHER.0, 1).payment_id;
+    let hold = server.cluster.ledger.sign_payment(OTHER, id, hold.into());
+    let path = routes::format_transaction_path(&server.cluster.compute_id(&hold)) + "?min_height=1";
+    let token = server.sign_token(&create_claims());
+    assert_eq!(server.get_path(&path, &token).await, Some(Forbidden));
+    server.cluster.nodes[0].is_paused = true;
+    server.cluster.finalize_block(&[hold], &[]);
+    assert_eq!(server.get_path(&path, &token).await, Some(NodeBehind));
+    server.cluster.nodes[0].is_paused = false;
+    server.cluster.finalize_blocks(1);
+    assert_eq!(server.get_path(&path, &token).await, None);
+}
+
+#[tokio::test]
 async fn charges_each_leg_of_a_hold() {
     let server = Server::start().await;
     let hold = build_hold(&[(OWN.0, OTHER.0, 0, 1); 16], OWN, 60_000);

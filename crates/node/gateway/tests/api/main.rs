@@ -109,6 +109,15 @@ impl Cluster {
         }
     }
 
+    /// Makes further requests name their incarnation, as those of an SDK do.
+    fn use_sdk_headers(&mut self) {
+        let mut headers = reqwest::header::HeaderMap::new();
+        let value = self.spec().incarnation_id().to_string().parse().unwrap();
+        headers.insert(routes::INCARNATION_HEADER, value);
+        let builder = reqwest::Client::builder().no_proxy().default_headers(headers);
+        self.client = builder.build().unwrap();
+    }
+
     fn format_url(&self, node: usize, path: &str) -> String {
         format!("{}{path}", self.nodes[node].url)
     }

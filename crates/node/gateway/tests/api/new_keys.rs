@@ -113,8 +113,9 @@ async fn repeat_without_key_proof_gets_its_outcome_and_a_missing_proof_fails_onl
 }
 
 #[tokio::test]
-async fn needs_no_proof_before_version_5_but_refuses_a_key_without_any_secret_key() {
-    let cluster = start_version(ProtocolVersion::V4);
+async fn sdk_needs_no_proof_before_version_5_but_a_key_with_a_secret_key() {
+    let mut cluster = start_version(ProtocolVersion::V4);
+    cluster.use_sdk_headers();
     let mut keys = (0..=u8::MAX).map(|byte| PublicKey([byte; 32]));
     let invalid_key = keys.find(|key| key.is_usable() && !key.has_prime_order()).unwrap();
     for (public_key, expected) in
@@ -130,13 +131,14 @@ async fn needs_no_proof_before_version_5_but_refuses_a_key_without_any_secret_ke
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn refuses_a_key_without_its_proof_before_version_5() {
     let cluster = start_version(ProtocolVersion::V4);
     let rotation = Operation::RotateKey { public_key: create_key().public_key() };
     let rotation = cluster.ledger.sign_operation(REGISTRAR, 0, rotation);
     let result = submit_with_proof(&cluster, 0, &rotation, None).await;
-    assert!(result.is_err(), "known issue: the SDKs of 0.5.0 omit key_proof before version 5");
+    assert_eq!(get_error_code(result), ErrorCode::MalformedRequest);
+    assert_eq!(cluster.network.lock().mempool, []);
+    submit_with_proof(&cluster, 0, &rotation, Some(create_key().proof())).await.unwrap();
 }
 
 #[tokio::test]
@@ -204,4 +206,15 @@ async fn after_a_restart_opens_accounts_only_for_the_registrar_until_its_lock() 
     assert_eq!(open_account(&cluster, 0, 2, own_key).await, Ok(TransactionState::Accepted));
     cluster.finalize_block(&[sign_lock(&cluster, 3)], &[]);
     assert_eq!(open_account(&cluster, 0, 1, create_key()).await, Ok(TransactionState::Accepted));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn refuses_an_unproved_key_of_any_client_before_version_5() {
+    let mut cluster = start_version(ProtocolVersion::V4);
+    cluster.use_sdk_headers();
+    let rotation = Operation::RotateKey { public_key: create_key().public_key() };
+    let rotation = cluster.ledger.sign_operation(REGISTRAR, 0, rotation);
+    let result = submit_with_proof(&cluster, 0, &rotation, None).await;
+    assert!(result.is_err(), "known issue: the SDKs of 0.5.0 omit key_proof before version 5");
 }

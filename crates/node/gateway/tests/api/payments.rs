@@ -133,6 +133,7 @@ async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
 async fn accepts_an_opening_only_from_the_registrar_that_its_id_selects() {
     // A later version accepts no opening in a binary batch.
     let mut cluster = crate::start_gateways_at(basalt_types::ProtocolVersion::V4);
+    cluster.use_sdk_headers();
     let public_key = derive_account_key(AccountId(2)).get_public_key();
     let sign_opening = |cluster: &Cluster, shard, selected_shard| {
         let from = cluster.spec().get_registrar_account(ShardId(shard));

@@ -125,6 +125,7 @@ async fn refuses_an_opening_whose_id_another_registrar_used_before_the_upgrade()
         genesis.version = ProtocolVersion::V2;
         genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     });
+    cluster.use_sdk_headers();
     cluster.finalize_blocks(1);
     let public_key = derive_account_key(AccountId(2)).get_public_key();
     let [first, repeat, unused] = [(1, 0), (0, 0), (0, 2)].map(|(shard, number)| {

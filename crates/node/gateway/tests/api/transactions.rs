@@ -151,6 +151,7 @@ async fn waits_for_the_requested_stage_or_the_timeout() {
 async fn answers_each_item_of_a_binary_batch() {
     // A later version accepts an opening only with the proof of its key, which JSON carries.
     let mut cluster = start_gateways_at(basalt_types::ProtocolVersion::V4);
+    cluster.use_sdk_headers();
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let transactions = [
         cluster.ledger.sign_transfer(AccountId(3), AccountId(5), 1, 0),
