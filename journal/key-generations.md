@@ -13,7 +13,10 @@
 **Attacks on the counter.**
 
 - *A return without a count.* Only the step from one key to several is exempt. Any cycle of keys also has a step that leaves several keys or installs one. The exemption keeps generation 0, and so the digest of 0.5.0, for an account that has set up its keys once.
-- *Activation.* Keys that left under version 5 can return by the exempt step. So the SDK calls approvals revoked only if the generation has risen, and otherwise blocked. A model that tested the upgrade showed that the manual promised more, and that `submit` calls a single key's approvals blocked after that step, although they never return. Both stay open, because removing the exemption changes a validity rule and stops 0.5.0 from signing for new key sets. `keys_that_left_under_version_5_return_without_their_approvals` is expected to fail.
+- *Activation.* Keys that left under version 5 could return by the exempt step, which a model that tested the upgrade showed on processes. So the exemption now needs a genesis of version 6
+  (`keys_that_left_under_version_5_return_without_their_approvals`). Removing it everywhere would give every key set of a new chain a generation, and break each program that signs sequences by the manual of 0.5.0.
+  Limiting the rule to 7 days after the activation would miss postdated approvals. The cost: on an upgraded chain, such a program needs the generation for newly set-up keys too.
+  The SDK calls approvals revoked only if the generation has risen. After the exempt step, `submit` therefore calls a single key's approvals blocked, although they never return.
 - *A change in the same chunk.* The generation is part of the resolved signing keys, which the builder and the forwarded fingerprint compare, so an honest chunk never has a stale approval. Validators resolve it from the witness.
 - *A proposal file with a future generation.* Its approvals start to count at a later change, as those for future keys always did. `proposal show` prints the number.
 - *A race.* A co-signer's state can be newer than the sender's, with the execution between them. The SDK reads the sequence number again before it reports a revocation.

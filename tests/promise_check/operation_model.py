@@ -99,7 +99,8 @@ class OperationModel:
     def count_key_change(self, account_id: str, execution: "Execution", key_count: int) -> None:
         """Raise the key generation of an account that is about to get `key_count` keys."""
         status = self.get_status(account_id)
-        if self.chain.get_version(execution.debit_height) >= 6 and (status.keys or key_count == 1):
+        is_exempt = self.chain.get_version(1) >= 6 and not status.keys and key_count > 1
+        if self.chain.get_version(execution.debit_height) >= 6 and not is_exempt:
             self.update_status(account_id, execution, key_generation=status.key_generation + 1)
 
     def get_parent_time_ms(self, execution_height: int) -> int:

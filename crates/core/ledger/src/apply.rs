@@ -50,16 +50,19 @@ pub fn use_replay_key<Ranges: RangeList>(
     }
 }
 
-/// Counts any change of keys that `change` is about to make under `version`. That from one key to several
-/// is exempt, because no return to either can avoid a counted change.
+/// Counts any change of keys that `change` is about to make under `version`. That from one key to several is
+/// exempt on a chain that has always counted, because no return to either can avoid a counted change there.
 pub fn raise_key_generation<Ranges: RangeList>(
+    spec: &ChainSpec,
     authority: &mut Authority<Ranges>,
     change: &AccountChange,
     version: ProtocolVersion,
 ) {
     if let AccountChange::SetKeys(keys) | AccountChange::CompleteRecovery(keys) = change
         && version.has(Feature::KeyGenerations)
-        && (authority.get_keys().1.len() > 1 || keys.public_keys().len() == 1)
+        && (authority.get_keys().1.len() > 1
+            || keys.public_keys().len() == 1
+            || !spec.genesis().version.has(Feature::KeyGenerations))
     {
         authority.update_extension(|extension| extension.key_generation += 1);
     }
@@ -139,7 +142,7 @@ pub fn apply_transaction_posting(
 ) -> Option<()> {
     let mut apply_change = |change: &AccountChange| {
         let authority = store.find_account_mut(posting.account)?.authority?;
-        raise_key_generation(authority, change, version);
+        raise_key_generation(spec, authority, change, version);
         change_authority(authority, change, time);
         Some(())
     };

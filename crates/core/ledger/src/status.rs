@@ -39,7 +39,7 @@ pub struct RecoveryRequest {
 pub struct AuthorityExtension {
     /// Present if the account has several keys. The authority's `public_key` is then their id.
     pub keys: Option<KeySet>,
-    /// The number of key changes from version 6 on, except those from one key to several.
+    /// The number of key changes from version 6 on that [count](crate::raise_key_generation).
     pub key_generation: u64,
     /// The number that the next transaction with a sequence must have. Nothing resets it.
     pub sequence: u64,

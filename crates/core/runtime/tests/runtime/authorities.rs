@@ -220,7 +220,6 @@ fn keys_that_return_do_not_revive_approvals() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn keys_that_left_under_version_5_return_without_their_approvals() {
     let mut fixture = TestLedger::from_version(&Default::default(), ProtocolVersion::V5);
     let (public_key, (keys, set)) = (fixture.get_account(OWNER).public_key(), create_keys(3));
@@ -235,7 +234,7 @@ fn keys_that_left_under_version_5_return_without_their_approvals() {
     Arc::make_mut(&mut fixture.context.ledger).activate_version(ProtocolVersion::V6);
     assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set)), APPLIED);
     let outcomes = fixture.advance(&[approved]).remove(0).chunk.body.outcomes;
-    assert_eq!(outcomes, [], "known issue: the step from one key to several revives approvals");
+    assert_eq!(outcomes, []);
 }
 
 #[test]

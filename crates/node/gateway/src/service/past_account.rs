@@ -53,7 +53,7 @@ fn apply_changes(
                 Effect::Opening(public_key) => *authority = Some(Authority::new(public_key)),
                 Effect::KeyRotation(public_key) => {
                     let change = AccountChange::SetKeys(public_key.into());
-                    raise_key_generation(authority.as_mut()?, &change, *version);
+                    raise_key_generation(spec, authority.as_mut()?, &change, *version);
                     change_authority(authority.as_mut()?, &change, ExecutionTime::default());
                 }
                 Effect::AccountChange => match &transaction.operation {
@@ -61,7 +61,7 @@ fn apply_changes(
                     Operation::ChangeAccount { change, .. }
                         if !matches!(change, AccountChange::RequestRecovery(_)) =>
                     {
-                        raise_key_generation(authority.as_mut()?, change, *version);
+                        raise_key_generation(spec, authority.as_mut()?, change, *version);
                         change_authority(authority.as_mut()?, change, ExecutionTime::default());
                     }
                     _ => return None,

@@ -574,7 +574,9 @@ impl Model {
                 if let AccountChange::SetKeys(keys) | AccountChange::CompleteRecovery(keys) = change
                     && self.has_key_generations
                     && outcome == Outcome::Applied
-                    && (key_count > 1 || keys.public_keys().len() == 1)
+                    && (key_count > 1
+                        || keys.public_keys().len() == 1
+                        || spec.genesis().version < basalt_types::ProtocolVersion::V6)
                 {
                     self.get_authority_mut(account).key_generation += 1;
                 }
