@@ -132,3 +132,8 @@ Not checked: TLS, rate limits, a shard's limits on holds, pruned payment ids, a 
 instead of the documented second, because nodes are paused.
 
 The five runs with 10 validators passed again with new seeds on a development build of bde42edc, with 270,629 requests. The run with 132 validators was not repeated.
+
+## The upgrade and `reopen` in 0.6.0
+
+`--upgrade-from` now takes release 0.5.0, which refuses the key proofs of a completion, and activates version 6. For a while the runner always passed `--reserve=0` to `recovery reopen`,
+which skipped that command's check of its evidence. It now passes only the old data, and accepts a refusal only if its own checks have delayed the restart by over a minute.

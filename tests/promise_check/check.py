@@ -1543,9 +1543,7 @@ class Checker:
     def check_incarnations(self) -> None:
         expected = self.settings.get("incarnation_id") or self.chain_id
         for call in self.calls:
-            if call["status"] and (
-                call["incarnation"] or not self.settings.get("has_earlier_release")
-            ):
+            if call["status"]:
                 self.expect_equal(
                     "Incarnations: every response names its own",
                     call["incarnation"],

@@ -107,7 +107,7 @@ class RecordingClient:
         self.allows_pruning = False
         self.incarnation_id: str | None = None  # None before the first restart of the chain.
         self.has_lost_history = False
-        self.has_earlier_release = False  # Release 0.4.0 refuses the field `key_proof`.
+        self.has_earlier_release = False  # Release 0.5.0 refuses the proofs of a completion.
         self.retention_blocks: int | None = None  # The longest retention of any node.
         self.unreachable_nodes: set[int] = set()
         self.account_counts: dict[int, int] = {}  # The greatest recorded count of each shard.
@@ -437,11 +437,10 @@ class Workload:
 
     def build_submission(self, transaction_id: str) -> Json:
         signed = self.transactions[transaction_id]
-        return {
-            name: value
-            for name, value in signed.items()
-            if name != "key_proof" or not self.client.has_earlier_release
-        }
+        is_completion = signed["operation"].get("change") == "complete_recovery"
+        if is_completion and self.client.has_earlier_release:
+            return {name: value for name, value in signed.items() if name != "key_proofs"}
+        return signed
 
     def submit_transaction(self, transaction_id: str, wait_stage: str | None = None) -> Json:
         query = self.client.choose_height_query() | {"proof": "true"}
@@ -1362,7 +1361,7 @@ def main() -> int:
     )
     parser.add_argument("--incarnation", help="the incarnation id after a restart of the chain")
     parser.add_argument(
-        "--earlier-release", action="store_true", help="some nodes run release 0.4.0, until SIGUSR1"
+        "--earlier-release", action="store_true", help="some nodes run release 0.5.0, until SIGUSR1"
     )
     arguments = parser.parse_args()
     trial_balance_command = arguments.binary and [

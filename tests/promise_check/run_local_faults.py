@@ -84,6 +84,7 @@ CHANGE_KINDS = ("currency", "stake", "removal", "rotation", "replacement", "cont
 COMMAND_TIMEOUT_BLOCKS = 240
 PROPOSAL_ATTEMPT_COUNT = 20
 SYNC_DELAYS_MS = (0, 10, 30)  # With --power-loss, each start of a node draws one.
+MAX_UNSEEN_MS = 60_000  # `recovery reopen` needs `--reserve` for data that ends earlier.
 FULL_DISK_FREE_BYTES = 60 << 20  # About half of the default reserve of a `Disk`.
 
 
@@ -160,8 +161,7 @@ class LocalNetwork:
             "repair_after_blocks",
         ):
             command += [f"--{option.replace('_', '-')}", getattr(self.arguments, option)]
-        if not self.arguments.upgrade_from:
-            command += ["--recovery-delay-ms", 3 * self.arguments.block_interval_ms]
+        command += ["--recovery-delay-ms", 3 * self.arguments.block_interval_ms]
         observer_shards = ("none", "all" if self.arguments.archive else "0", "0,1")
         for address, shards in zip(addresses[validator_count:], observer_shards, strict=True):
             command += ["--observer", address]
@@ -301,7 +301,6 @@ class LocalNetwork:
                 node.home,
                 "--set=threads.worker_count=2",
             ]
-            command += ["--set=protocol.same_block_credits=false"] * bool(node.earlier_binary)
             if node.attacks:
                 command = [
                     self.arguments.faulty_binary,
@@ -882,8 +881,7 @@ class FaultInjector:
                 return
         if nodes and self.recorder:
             self.recorder.send_signal(signal.SIGUSR1)
-            self.make_change(["--activate-version=5"], may_fail=False)
-            self.make_change(self.build_controller_edits(), may_fail=False)
+            self.make_change(["--activate-version=6"], may_fail=False)
 
     def export_backup(self) -> None:
         """Export a backup under load, and leave later blocks for the restart to undo."""
@@ -1234,13 +1232,13 @@ def record_restart(injector: FaultInjector, earlier: Checker) -> Checker | None:
     replaced_directories = [
         str(path) for node in network.nodes for path in node.home.glob("data.before-*")
     ]
-    if not network.run_command(
-        "recovery",
-        "reopen",
-        network_option,
-        "--reserve=0",
-        "--replaced-data",
-        *replaced_directories,
+    reopening = ["recovery", "reopen", network_option, "--replaced-data", *replaced_directories]
+    # The command may refuse the data alone only if the checks above have delayed the restart.
+    created_ms = json.loads(Path(restart_file).read_text())["restart"]["created_ms"]
+    unseen_ms = created_ms - int(earlier.blocks[max(earlier.blocks)]["timestamp_ms"])
+    is_late = unseen_ms > MAX_UNSEEN_MS
+    if not network.run_command(*reopening, may_fail=is_late) and not (
+        is_late and network.run_command(*reopening, "--reserve=0")
     ):
         return None
     kept_epochs = [record for record in earlier.records if record["type"] == "chain_epoch"]
@@ -1311,7 +1309,7 @@ def main() -> int:
     )
     parser.add_argument("--skip-final-fault", action="store_true", help=f"omit {FINAL_FAULT}")
     parser.add_argument(
-        "--upgrade-from", metavar="BINARY", help="release 0.4.0, which the first fault replaces"
+        "--upgrade-from", metavar="BINARY", help="release 0.5.0, which the first fault replaces"
     )
     parser.add_argument(
         "--restart-chain",
