@@ -13,5 +13,14 @@ Found by models that tested the SDKs and the wallet.
 
 ## An omitted closure
 
-A model that tested the known issues made the only node omit a closed account, which a payout then paid. Up to 256 accounts are now each proved
-(`test_lying_node_omits_no_closure`). Longer lists still rely on one honest node of three, because a proof costs a request for each account, and a payout may have millions.
+A model that tested the known issues made the only node omit a closed account, which a payout then paid. The first fix read up to 256 accounts singly, and
+left longer lists to one honest node of three. Now every account that the token reaches is proved.
+
+| Option for long lists | Result |
+|---|---|
+| One read for each account | 1.8 to 3.2 s for 20,000 accounts, so it would double the time of a large payout even on one machine. It remains for chains before version 6, and for a proxy without the new route |
+| **Up to 1,024 leaves of a shard under one header** | Chosen. 0.53 to 0.56 s for 100,000 accounts. Both figures are three runs of a development build, with 8 validators on four cores |
+| A proof of the set of closed accounts | Needs a new commitment in the state, and so a validity rule |
+
+The tests are `test_lying_node_omits_no_closure` and `proves_the_leaves_of_many_accounts_despite_a_replica_that_omits_one`. A leaf has balances, so a token cannot get that of another
+account. Those still rest on three nodes.

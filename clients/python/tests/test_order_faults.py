@@ -268,20 +268,21 @@ def test_stale_node_hides_no_closure(basalt_binary, localnet, start_proxy):
     assert run_wallet(basalt_binary, localnet, *command).returncode == 1
 
 
-@pytest.mark.parametrize(
-    "account_count",
-    [256, pytest.param(257, marks=pytest.mark.xfail(strict=True, reason="one node selects them"))],
-)
-def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy, account_count):
-    account = format_account_id(593)
-    unopened = [format_account_id(10**6 + index) for index in range(account_count - 1)]
+@pytest.mark.parametrize("has_batches", [True, False])
+def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy, has_batches):
+    account, paths = format_account_id(593), []
+    others = [format_account_id(number) for number in [*range(300), *range(10**6, 10**6 + 300)]]
     assert run_wallet(basalt_binary, localnet, "account", "close", account).returncode == 0
 
     def omit_closures(handler, response):
+        paths.append(handler.path)
+        if "/leaves" in handler.path and not has_batches:
+            return {"status": 404, "code": "route_not_found"}
         return response.json() | {"closed": []} if "/flags" in handler.path else response
 
     with Client(client.genesis, [start_proxy(localnet.api_urls[0], omit_closures).url]) as misled:
-        assert misled.list_closed_accounts([account, *unopened]) == [account]
+        assert account in misled.list_closed_accounts([account, *others])
+    assert (len(paths) < len(others)) == has_batches
 
 
 def test_forbidden_submission_is_not_temporary(client, derive_sender, start_mock_node):

@@ -139,6 +139,26 @@ pub struct AccountFlagsRequest {
     pub accounts: Vec<AccountId>,
 }
 
+/// The accounts whose leaves are proved.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct AccountLeavesRequest {
+    /// 1 to 1,024 accounts of one shard.
+    #[schema(value_type = Vec<schema::AccountId>)]
+    pub accounts: Vec<AccountId>,
+}
+
+/// Proves many accounts of one shard at one height.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountLeavesProof {
+    /// The accounts' shard.
+    pub anchor: crate::ShardProof,
+    /// In the order of the request, without the accounts that the anchor's summary lacks.
+    pub leaves: Vec<basalt_runtime::AccountProof>,
+}
+
 /// The requested accounts that have a flag, as replicas state them. An account read proves each.
 #[derive(
     Clone,

@@ -30,8 +30,8 @@ pub mod testing;
 mod transaction;
 
 pub use account::{
-    AccountFlagsRequest, AccountFlagsResponse, AccountResponse, RecoveryJson, describe_balances,
-    describe_held_amounts,
+    AccountFlagsRequest, AccountFlagsResponse, AccountLeavesProof, AccountLeavesRequest,
+    AccountResponse, RecoveryJson, describe_balances, describe_held_amounts,
 };
 pub use account_change::ChangeKind;
 pub use chain::{

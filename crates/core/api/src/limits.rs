@@ -30,3 +30,7 @@ pub const MAX_LISTED_SNAPSHOTS: usize = 4096;
 pub const MAX_LISTED_CHECKPOINTS: usize = 65_536;
 /// Maximum number of accounts in one request for their flags.
 pub const MAX_FLAG_ACCOUNTS: usize = 4096;
+/// Maximum number of accounts in one request for their leaves.
+pub const MAX_PROVED_ACCOUNTS: usize = 1024;
+/// The first version under which every node can answer that request.
+pub const MIN_LEAF_BATCH_VERSION: basalt_types::ProtocolVersion = basalt_types::ProtocolVersion::V6;

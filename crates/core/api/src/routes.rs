@@ -33,6 +33,8 @@ pub const PAYMENT_STATUS: &str = "/v1/payments/status";
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
 /// `POST` [`crate::AccountFlagsRequest`], [`crate::ReadQuery`] -> [`crate::AccountFlagsResponse`].
 pub const ACCOUNT_FLAGS: &str = "/v1/accounts/flags";
+/// `POST` [`crate::AccountLeavesRequest`], [`crate::ReadQuery`] -> a binary [`crate::AccountLeavesProof`].
+pub const ACCOUNT_LEAVES: &str = "/v1/accounts/leaves";
 /// `GET` [`crate::StatementQuery`] -> [`crate::StatementResponse`].
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// `GET` [`crate::AccountHistoryQuery`] -> a binary [`crate::AccountHistoryProof`].

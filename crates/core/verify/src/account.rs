@@ -1,10 +1,10 @@
 //! An account as of a block. Under the credit overlay, its balances are those of its leaf plus the
 //! counted credits that its shard has not applied yet.
 
-use basalt_api::{AccountHistoryQuery, AccountResponse, Problem, ShardProof};
+use basalt_api::{AccountHistoryQuery, AccountLeavesProof, AccountResponse, Problem, ShardProof};
 use basalt_ledger::{Account, AccountProof};
 use basalt_runtime::InboxProof;
-use basalt_types::{AccountId, Balances, ChainSpec, ShardSummary};
+use basalt_types::{AccountId, Balances, ChainSpec, ShardId, ShardSummary};
 
 use crate::ProofVerifier;
 use crate::error::{ProofError, check_field};
@@ -22,6 +22,18 @@ pub fn check_leaf(
 ) -> Result<(), ProofError> {
     let result = proof.verify(id, spec.shard_count(), summary);
     result.map_err(|_| ProofError::Path { root_name: "state_root" })
+}
+
+/// Checks that `leaves` are those of all `ids` that exist under `summary`, in their order.
+pub fn check_leaves(
+    spec: &ChainSpec,
+    summary: &ShardSummary,
+    ids: &[AccountId],
+    leaves: &[AccountProof],
+) -> Result<(), ProofError> {
+    let opened_ids = ids.iter().filter(|&&id| has_account(spec, summary, id));
+    check_field("leaves", opened_ids.clone().count() == leaves.len())?;
+    opened_ids.zip(leaves).try_for_each(|(&id, leaf)| check_leaf(spec, summary, id, leaf))
 }
 
 /// Checks that `inbox` has exactly the counted batches of the verified `shard`.
@@ -91,6 +103,20 @@ impl ProofVerifier {
         let mut proved = AccountResponse::from_account(&self.spec, id, height, &account);
         proved.balances.clear();
         check_fields(response, &proved)
+    }
+
+    /// Verifies `proof` for `ids`, which are of `shard`. Returns those that exist, with their leaves.
+    pub fn verify_leaves<'a>(
+        &self,
+        shard: ShardId,
+        ids: &[AccountId],
+        proof: &'a AccountLeavesProof,
+    ) -> Result<Vec<(AccountId, &'a Account)>, ProofError> {
+        check_field("shard", ids.iter().all(|&id| self.spec.get_shard(id) == shard))?;
+        let summary = self.verify_shard(shard, &proof.anchor)?;
+        check_leaves(&self.spec, &summary, ids, &proof.leaves)?;
+        let opened_ids = ids.iter().copied().filter(|&id| has_account(&self.spec, &summary, id));
+        Ok(opened_ids.zip(proof.leaves.iter().map(|leaf| &leaf.account)).collect())
     }
 
     /// Checks that `problem` proves that the account `id` does not exist at `problem.height`.

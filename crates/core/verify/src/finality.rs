@@ -78,7 +78,12 @@ impl ProofVerifier {
 
     /// Returns whether the genesis or an accepted header has `feature`.
     pub fn has_feature(&self, feature: Feature) -> bool {
-        self.headers.lock().max_version.unwrap_or(self.spec.genesis().version).has(feature)
+        self.get_max_version().has(feature)
+    }
+
+    /// Returns the highest version of the genesis and the accepted headers.
+    pub fn get_max_version(&self) -> basalt_types::ProtocolVersion {
+        self.headers.lock().max_version.unwrap_or(self.spec.genesis().version)
     }
 
     /// Returns the height and `timestamp_ms` of the highest accepted header, or zeros.

@@ -20,7 +20,7 @@ pub mod testing;
 mod time_search;
 mod verifier;
 
-pub use account::{check_leaf, sum_balances};
+pub use account::{check_leaf, check_leaves, sum_balances};
 pub use account_history::{AccountHistory, LockHistory, read_account_history};
 pub use chunk_events::{check_credit_details, check_transfers, list_chunk_events};
 pub use error::ProofError;

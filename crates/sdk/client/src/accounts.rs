@@ -1,32 +1,16 @@
 //! Verified reads of an account's current state.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use basalt_api::{
-    AccountProof, AccountQuery, AccountResponse, Encoded, ErrorCode, ReadQuery,
-    limits::MAX_FLAG_ACCOUNTS,
-};
+use basalt_api::{AccountProof, AccountQuery, AccountResponse, Encoded, ErrorCode};
 use basalt_runtime::InboxProof;
 use basalt_types::{AccountId, Feature, Hash, Height, ShardId};
 use basalt_verify::ProofError;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::{
-    Client, ClientError, NodeClient, NodeError,
-    client::{HEDGE_DELAY, build_call_options},
-    verification::check_min_height,
-};
+use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
-/// Number of nodes that are asked for closed accounts, so that one of them may omit some.
-const FLAG_CONFIRMATION_COUNT: usize = 3;
-/// With at most this many accounts, each is read, so that no node can omit a closure.
-const MAX_PROVED_ACCOUNTS: usize = 256;
 /// A wait for a recovery notices its cancellation within this time.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -93,43 +77,6 @@ impl Client {
     /// not show that.
     pub fn is_outside_scope(&self, account: AccountId) -> bool {
         self.options.transport.token.excludes_account(account)
-    }
-
-    /// Returns those of `accounts` that are proved to be closed. Among more than 256, three nodes
-    /// select the accounts to prove. Outside the scope of the client's token, one's word suffices.
-    pub async fn list_closed_accounts(
-        &self,
-        accounts: &[AccountId],
-    ) -> Result<Vec<AccountId>, ClientError> {
-        let (min_height, mut closed) = (Some(self.get_recent_height().await?), Vec::new());
-        if !self.verifier.proofs.has_feature(Feature::Controllers) {
-            return Ok(closed);
-        }
-        let is_proved =
-            |&id: &AccountId| accounts.len() <= MAX_PROVED_ACCOUNTS && !self.is_outside_scope(id);
-        for accounts in accounts.chunks(MAX_FLAG_ACCOUNTS) {
-            let mut stated = HashSet::new();
-            if !accounts.iter().all(is_proved) {
-                let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-                let request =
-                    |node| NodeClient::get_account_flags(node, accounts, ReadQuery { min_height });
-                let answers =
-                    self.pool.call_several(FLAG_CONFIRMATION_COUNT, options, request).await?;
-                stated.extend(answers.into_iter().flat_map(|flags| flags.closed));
-            }
-            let confirm_closure = |&id| async move {
-                let is_closed = self.is_outside_scope(id)
-                    || self.get_recent_authority(id).await?.is_some_and(|one| one.is_closed);
-                Ok::<_, ClientError>(is_closed.then_some(id))
-            };
-            let reads = accounts
-                .iter()
-                .filter(|&id| is_proved(id) || stated.contains(id))
-                .map(confirm_closure);
-            let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS);
-            closed.extend(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
-        }
-        Ok(closed)
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf

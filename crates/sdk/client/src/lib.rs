@@ -31,6 +31,7 @@ mod accounts;
 mod batch;
 mod changes;
 mod client;
+mod closures;
 mod controllers;
 mod cosigning;
 mod deadline;

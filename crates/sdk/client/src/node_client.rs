@@ -4,14 +4,14 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountFlagsRequest, AccountFlagsResponse, AccountHistoryProof, AccountHistoryQuery,
-    AccountQuery, AccountResponse, ArchiveListQuery, BatchRequest, BatchResponse, BlockRangeQuery,
-    BlockRangeResponse, ChangeQuery, ChangeRequest, ChangeResponse, CheckpointListResponse,
-    EpochListResponse, EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery,
-    HeaderRangeResponse, LockHistoryProof, LockQuery, NodeStatusResponse, PaymentKey,
-    PaymentResponse, PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardHistoryProof,
-    ShardHistoryQuery, ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse,
-    StatusResponse, SubmitRequest, TimeProof, TimeQuery, TransactionQuery, TransactionResponse,
-    ValidatorListResponse,
+    AccountLeavesProof, AccountLeavesRequest, AccountQuery, AccountResponse, ArchiveListQuery,
+    BatchRequest, BatchResponse, BlockRangeQuery, BlockRangeResponse, ChangeQuery, ChangeRequest,
+    ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery, EventsQuery, HeadQuery,
+    HeadResponse, HeaderRangeQuery, HeaderRangeResponse, LockHistoryProof, LockQuery,
+    NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
+    ReadQuery, ShardHistoryProof, ShardHistoryQuery, ShardListResponse, SnapshotListResponse,
+    StatementQuery, StatementResponse, StatusResponse, SubmitRequest, TimeProof, TimeQuery,
+    TransactionQuery, TransactionResponse, ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -179,6 +179,16 @@ impl NodeClient {
     ) -> Result<AccountFlagsResponse, NodeError> {
         let request = self.build_request(Method::POST, routes::ACCOUNT_FLAGS, 0).query(&query);
         fetch_json(request.json(&AccountFlagsRequest { accounts: accounts.to_vec() })).await
+    }
+
+    /// Reads the proved leaves of `accounts`, which are of one shard.
+    pub async fn get_account_leaves(
+        &self,
+        accounts: &[AccountId],
+        query: ReadQuery,
+    ) -> Result<AccountLeavesProof, NodeError> {
+        let request = self.build_request(Method::POST, routes::ACCOUNT_LEAVES, 0).query(&query);
+        fetch_binary(request.json(&AccountLeavesRequest { accounts: accounts.to_vec() })).await
     }
 
     /// Reads an account.

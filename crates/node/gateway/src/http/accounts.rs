@@ -2,10 +2,10 @@
 
 use axum::{Extension, Json, extract::State, response::Response};
 use basalt_api::{
-    AccountFlagsRequest, AccountFlagsResponse, AccountQuery, AccountResponse, ReadQuery,
-    StatementQuery, StatementResponse, routes, schema,
+    AccountFlagsRequest, AccountFlagsResponse, AccountLeavesRequest, AccountQuery, AccountResponse,
+    ReadQuery, StatementQuery, StatementResponse, routes, schema,
 };
-use basalt_types::AccountId;
+use basalt_types::{AccountId, encoding::encode_exactly};
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query};
@@ -46,6 +46,20 @@ pub(super) async fn get_account_flags(
     // Every payer must be able to learn that a recipient is closed.
     response.frozen.retain(|&account| caller.has_account(account));
     Ok(format.build_response(response, |response| response))
+}
+
+/// Prove the leaves of many accounts of one shard
+#[utoipa::path(post, path = routes::ACCOUNT_LEAVES, tag = "accounts", params(ReadQuery),
+    request_body(content((AccountLeavesRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses((status = 200, description = "An `AccountLeavesProof`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_account_leaves(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+    body: Body<AccountLeavesRequest, AccountLeavesRequest>,
+) -> ApiResult<Vec<u8>> {
+    let (Body::Json(request) | Body::Binary(request)) = body;
+    Ok(encode_exactly(&gateway.prove_account_leaves(request.accounts, query.min_height).await?))
 }
 
 /// Get one page of an account's debits and credits

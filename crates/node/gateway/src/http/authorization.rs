@@ -52,7 +52,7 @@ fn get_requirement(method: &Method, route: Option<&str>) -> Requirement {
         (true, METRICS) => Requirement::Roles(&[Role::Monitor]),
         (true, NODE_STATUS) => Requirement::MonitorOrOperator,
         (true, ADDRESSES) | (false, CHANGES) => Requirement::Roles(&[Role::Operator]),
-        (true, _) => Requirement::Roles(&[Role::Ledger]),
+        (true, _) | (false, ACCOUNT_LEAVES) => Requirement::Roles(&[Role::Ledger]),
         (false, _) => Requirement::Roles(&[Role::Ledger, Role::Operator]),
     }
 }

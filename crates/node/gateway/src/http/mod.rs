@@ -70,6 +70,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(payments::get_payment_statuses))
         .routes(describe!(accounts::get_account))
         .routes(describe!(accounts::get_account_flags))
+        .routes(describe!(accounts::get_account_leaves))
         .routes(describe!(accounts::get_statement))
         .routes(describe!(history::get_account_history))
         .routes(describe!(history::get_locks))

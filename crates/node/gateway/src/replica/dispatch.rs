@@ -154,6 +154,9 @@ impl Gateway {
             QueryKind::CheckpointSummaries => {
                 self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
             }
+            QueryKind::AccountLeaves => {
+                self.answer_query::<super::AccountLeavesQuery>(request, is_stored).await
+            }
             QueryKind::AccountFlags => {
                 self.answer_query::<super::AccountFlagsQuery>(request, is_stored).await
             }

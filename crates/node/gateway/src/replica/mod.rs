@@ -3,6 +3,7 @@
 
 mod account;
 mod account_flags;
+mod account_leaves;
 mod archive;
 mod batches;
 mod checkpoints;
@@ -37,6 +38,7 @@ use tokio::time::{Instant, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use account_flags::AccountFlagsQuery;
+pub(crate) use account_leaves::AccountLeavesQuery;
 pub(crate) use archive::{
     BlockQuery, BlockReply, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, MAX_PAGE_BYTES,
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
@@ -111,6 +113,8 @@ pub(crate) enum QueryKind {
     CheckpointLeaves,
     SnapshotAccount,
     AccountFlags,
+    /// Sent only from protocol version 6 on.
+    AccountLeaves,
 }
 
 /// The nodes that a query goes to.

@@ -1,14 +1,18 @@
 //! Account reads.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use basalt_api::{
-    AccountFlagsResponse, AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem,
-    limits::MAX_FLAG_ACCOUNTS,
+    AccountFlagsResponse, AccountHistoryQuery, AccountLeavesProof, AccountResponse, Encoded,
+    ErrorCode, Problem,
+    limits::{MAX_FLAG_ACCOUNTS, MAX_PROVED_ACCOUNTS, MIN_LEAF_BATCH_VERSION},
 };
 use basalt_runtime::AccountProof;
 use basalt_types::{AccountId, Feature, Height, ShardId, compute_inbox_root};
-use basalt_verify::{check_leaf, sum_balances};
+use basalt_verify::{check_leaf, check_leaves, sum_balances};
 use futures::future::try_join_all;
 
 use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
@@ -18,7 +22,7 @@ use crate::{
     Gateway,
     chain_view::BlockView,
     concurrency::check_item_count,
-    replica::{AccountFlagsQuery, AccountQuery},
+    replica::{AccountFlagsQuery, AccountLeavesQuery, AccountQuery},
 };
 
 impl Gateway {
@@ -156,6 +160,40 @@ impl Gateway {
         while let Some(flags) = route.fetch_next_reply(&query).await {
             if flags.len() == query.accounts.len() {
                 return Ok(query.accounts.into_iter().zip(flags).collect());
+            }
+            route.reject_reply();
+        }
+        Err(describe_current_state_error(shard, route.build_problem()))
+    }
+
+    pub(crate) async fn prove_account_leaves(
+        self: &Arc<Self>,
+        accounts: Vec<AccountId>,
+        min_height: Option<Height>,
+    ) -> Result<AccountLeavesProof, Problem> {
+        check_item_count("accounts", accounts.len(), MAX_PROVED_ACCOUNTS)?;
+        let shards = BTreeSet::from_iter(accounts.iter().map(|&id| self.spec.get_shard(id)));
+        let (Some(&shard), 1) = (shards.first(), shards.len()) else {
+            let detail = format!("accounts are of {} shards, expected 1", shards.len());
+            return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+        };
+        let view = self.select_head(min_height).await?.view;
+        if view.finalized.block.header.version < MIN_LEAF_BATCH_VERSION {
+            let detail = format!("the route needs protocol version {MIN_LEAF_BATCH_VERSION}");
+            return Err(Problem::new(ErrorCode::RouteNotFound, detail));
+        }
+        let query = AccountLeavesQuery { min_chunk_height: view.get_chunk_height(shard), accounts };
+        let mut route = Route::new(self, shard);
+        while let Some(reply) = route.fetch_next_reply(&query).await {
+            let Ok(view) = self.advance_view(&view, reply.chunk_height).await else { continue };
+            let summary = &view.summaries[shard.as_index()];
+            if route.is_local()
+                || check_leaves(&self.spec, summary, &query.accounts, &reply.leaves).is_ok()
+            {
+                return Ok(AccountLeavesProof {
+                    anchor: view.prove_shard(shard),
+                    leaves: reply.leaves,
+                });
             }
             route.reject_reply();
         }

@@ -5,7 +5,8 @@ use basalt_api::{
     ShardListResponse, SnapshotListResponse, routes,
 };
 use basalt_runtime::verify_snapshot_part;
-use basalt_types::{AccountId, Amount, Height, ShardId, encoding::encode};
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{AccountId, Amount, Height, ShardId};
 use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::{OBSERVER, get_error_code, send_request, start_gateways};
@@ -210,5 +211,39 @@ async fn lists_the_currencies_only_at_the_height_that_the_client_may_have_seen()
             |node| cluster.get_json::<basalt_api::CurrencyListResponse>(node, &path);
         assert_eq!(get_error_code(list_currencies(0).await), ErrorCode::NodeBehind);
         assert_eq!(list_currencies(2).await.unwrap().height, Height(2));
+    }
+}
+
+#[tokio::test]
+async fn proves_the_leaves_of_many_accounts_despite_a_replica_that_omits_one() {
+    let cluster = crate::start_gateways();
+    let (shard, unopened) = (basalt_types::ShardId(0), AccountId(1 << 20));
+    let ids = [AccountId(4), unopened, AccountId(2)];
+    let request_leaves = async |accounts: &[AccountId]| {
+        let request = basalt_api::AccountLeavesRequest { accounts: accounts.to_vec() };
+        let url = cluster.format_url(OBSERVER, routes::ACCOUNT_LEAVES);
+        cluster.client.post(url).json(&request).send().await.unwrap()
+    };
+    let omit_leaf = |reply: Vec<u8>| {
+        type Reply = Result<(Height, Vec<basalt_runtime::AccountProof>), basalt_api::Problem>;
+        let (height, mut leaves) = decode::<Reply>(&reply).ok()?.ok()?;
+        leaves.pop();
+        Some(encode(&Reply::Ok((height, leaves))))
+    };
+    cluster.network.lock().reply_faults.insert(0, std::sync::Arc::new(omit_leaf));
+    let body = request_leaves(&ids).await.bytes().await.unwrap();
+    let mut proof: basalt_api::AccountLeavesProof = decode(&body).unwrap();
+    assert_eq!(cluster.network.lock().queried_nodes[0], 0);
+    let verifier = basalt_verify::ProofVerifier::new(cluster.spec().clone());
+    let expected = [ids[0], ids[2]].map(|id| (id, cluster.ledger.get_account(id)));
+    assert_eq!(verifier.verify_leaves(shard, &ids, &proof).unwrap(), expected);
+    proof.leaves.swap(0, 1);
+    assert!(verifier.verify_leaves(shard, &ids, &proof).is_err());
+    proof.leaves.remove(0);
+    assert!(verifier.verify_leaves(shard, &ids, &proof).is_err());
+    for (accounts, expected) in
+        [(&[][..], 400), (&[AccountId(2), AccountId(3)], 400), (&[AccountId(2); 1025], 413)]
+    {
+        assert_eq!(request_leaves(accounts).await.status(), expected);
     }
 }
