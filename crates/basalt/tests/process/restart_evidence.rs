@@ -494,3 +494,24 @@ async fn the_replaced_key_of_a_treasury_can_only_repeat_its_rotation() {
     network.workspace.run_command(&rotate("owner"));
     network.workspace.run_command(&format!("{transfer} --key owner.key"));
 }
+
+/// Nothing that is left shows the rotation.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_replaced_key_of_a_treasury_pays_nothing_although_all_disks_are_lost() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    let (workspace, treasury) =
+        (&network.workspace, network.ledger.spec.genesis().currencies[0].treasury);
+    workspace.run_command("key generate owner.key");
+    workspace.run_command(&format!("account rotate-key {treasury} --new-key owner.key {NETWORK}"));
+    network.stop_all_nodes().await;
+    list_homes(&network).iter().for_each(|home| delete_data(&network, home));
+    approve_restart(&network, "restart.json", "--dir backup --pause-blocks 1");
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(list_validators(&network)).await;
+    let transfer = format!("transfer {NETWORK} --from {treasury} --to 1 --amount 1");
+    let output = network.workspace.create_command(&transfer).output().unwrap();
+    assert!(!output.status.success(), "known issue: the old key pays");
+}

@@ -337,6 +337,19 @@ fn the_pause_after_a_restart_covers_the_first_chunks_of_a_late_shard() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn the_pause_of_version_5_covers_the_first_chunk_of_a_late_shard() {
+    let mut fixture = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V5);
+    fixture.advance(&[]);
+    restart_ledger(&mut fixture, Height(5));
+    for _ in 0..5 {
+        fixture.advance_without(&[ShardId(0)], &[]);
+    }
+    let chunk_count = count_paused_chunks(&mut fixture, 0);
+    assert_ne!(chunk_count, Some(0), "known issue: an old key pays before the freeze");
+}
+
+#[test]
 fn a_step_of_the_chain_time_repeats_the_pause_until_the_shard_has_resumed() {
     for (step_ms, expected_count) in [(29_999, 0), (30_000, 3)] {
         let mut fixture = start_paused_ledger();

@@ -86,3 +86,67 @@ fn is_permitted(key: &ReplacedKey, operation: &Operation) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::{TestLedger, build_payment};
+    use basalt_types::{Nonce, PublicKey, ReplayKey};
+
+    use super::*;
+
+    const ACCOUNT: AccountId = AccountId(4);
+    const OTHER: AccountId = AccountId(8);
+    const NEW_KEY: PublicKey = PublicKey([1; 32]);
+    const HEIGHT: Height = Height(10);
+
+    /// Returns whether `from` may send `operation`, if `edit` is applied to the record of the keys of [`ACCOUNT`].
+    fn is_admitted(
+        from: AccountId,
+        operation: Operation,
+        resume_height: Height,
+        edit: fn(&mut ReplacedKey),
+    ) -> bool {
+        let fixture = TestLedger::default();
+        let public_key = fixture.get_account(ACCOUNT).authority.public_key;
+        let mut key =
+            ReplacedKey { account: ACCOUNT, public_key, key_generation: 0, new_key: NEW_KEY };
+        edit(&mut key);
+        let (spec, replaced_keys) = (fixture.spec().clone(), Arc::new([(ACCOUNT, key)].into()));
+        let rules = RestartAdmission { spec, height: HEIGHT, resume_height, replaced_keys };
+        let replay_key = ReplayKey::Nonce(Nonce(0));
+        let transaction = Transaction { from, replay_key, expiry_height: HEIGHT, operation };
+        rules.validate_transaction(&fixture.states[0], &transaction).is_ok()
+    }
+
+    fn build_debit(account: AccountId) -> Operation {
+        build_payment(&[(account.0, 1, 0, 1)], None)
+    }
+
+    #[test]
+    fn replaced_key_signs_only_its_undone_change_and_freezes() {
+        let build_change = |change| Operation::ChangeAccount { account: OTHER, change };
+        for (from, operation, expected) in [
+            (ACCOUNT, build_debit(ACCOUNT), false),
+            (OTHER, build_debit(ACCOUNT), false),
+            (OTHER, build_debit(OTHER), true),
+            (ACCOUNT, Operation::RotateKey { public_key: NEW_KEY }, true),
+            (ACCOUNT, Operation::RotateKey { public_key: PublicKey([2; 32]) }, false),
+            (ACCOUNT, build_change(AccountChange::Freeze), true),
+            (ACCOUNT, build_change(AccountChange::Unfreeze), false),
+        ] {
+            let actual = is_admitted(from, operation.clone(), HEIGHT, |_| {});
+            assert_eq!(actual, expected, "{from} sends {operation:?}");
+        }
+    }
+
+    #[test]
+    fn account_pays_once_its_keys_or_their_generation_differ() {
+        assert!(is_admitted(ACCOUNT, build_debit(ACCOUNT), HEIGHT, |key| key.key_generation = 1));
+        assert!(is_admitted(ACCOUNT, build_debit(ACCOUNT), HEIGHT, |key| key.public_key = NEW_KEY));
+    }
+
+    #[test]
+    fn paused_shard_admits_no_payment() {
+        assert!(!is_admitted(OTHER, build_debit(OTHER), HEIGHT.next(), |_| {}));
+    }
+}
