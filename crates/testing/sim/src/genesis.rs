@@ -80,6 +80,7 @@ pub(crate) fn derive_public_keys(key_id: ValidatorId) -> ValidatorKeys {
 struct FundedAccounts {
     account_count: u64,
     nonce_range_count: u64,
+    has_distinct_accounts: bool,
 }
 
 impl UserAccounts for FundedAccounts {
@@ -98,7 +99,12 @@ impl UserAccounts for FundedAccounts {
             let result = account.authority.nonces.insert(Nonce(number << 52), Height(1 << 40), 0);
             result.expect("nonce_range_count is at most MAX_NONCE_RANGES");
         }
-        vec![account; ids.len()]
+        let mut accounts = vec![account; ids.len()];
+        for (account, id) in accounts.iter_mut().zip(ids).filter(|_| self.has_distinct_accounts) {
+            let result = account.authority.nonces.insert(Nonce(1 << 40 | id.0), Height(1 << 40), 0);
+            result.expect("nonce_range_count is below MAX_NONCE_RANGES");
+        }
+        accounts
     }
 }
 
@@ -121,8 +127,8 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         let currency = Currency { code: code.into(), decimals: 2, supply, treasury: AccountId(0) };
         CurrencyPlan { currency, treasury_key: key }
     });
-    let users =
-        Box::new(FundedAccounts { account_count, nonce_range_count: scenario.nonce_range_count });
+    let Scenario { nonce_range_count, has_distinct_accounts, .. } = *scenario;
+    let users = Box::new(FundedAccounts { account_count, nonce_range_count, has_distinct_accounts });
     let opening_state = OpeningState::new(users, currencies.into(), key, scenario.shard_count);
     let mut committee = CommitteePolicy { allows_unsafe_sizes: true, ..Default::default() };
     if let Some(seat_count) = scenario.seat_count {

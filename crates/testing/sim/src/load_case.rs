@@ -173,7 +173,8 @@ impl LoadCase {
     pub fn limit_links(self, scenario: &mut Scenario) {
         match self {
             Self::Uneven => {
-                scenario.account_count = COLD_ACCOUNTS_PER_SHARD * u64::from(scenario.shard_count)
+                scenario.account_count = COLD_ACCOUNTS_PER_SHARD * u64::from(scenario.shard_count);
+                scenario.has_distinct_accounts = true;
             }
             Self::SlowRegionLinks => {
                 let bytes_per_second = 62_500_000.0 / scenario.compute_reference_ratio();

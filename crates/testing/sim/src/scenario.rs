@@ -39,6 +39,9 @@ pub struct Scenario {
     pub account_count: u64,
     /// The used nonce ranges of each funded account. Their gaps never close.
     pub nonce_range_count: u64,
+    /// Whether each account starts with a used nonce of its own. Otherwise untouched subtrees have equal
+    /// hashes, which a delta copies from any segment.
+    pub has_distinct_accounts: bool,
     /// Forces a committee size, even an unsafe one. `None` derives the default size.
     pub seat_count: Option<u16>,
     /// The version of the genesis. After an older one, the first block is a switch block.
@@ -86,6 +89,7 @@ impl Scenario {
             shard_count,
             account_count: 8 * u64::from(shard_count),
             nonce_range_count: 0,
+            has_distinct_accounts: false,
             seat_count: None,
             genesis_version: basalt_types::GENESIS_VERSION,
             parameters: Parameters::default(),
