@@ -24,6 +24,7 @@ pub fn build_segment_seeds() -> Seeds {
             deliveries: &deliveries,
             candidates: &sign_transactions(&LEDGER),
             has_hints,
+            remaining_bytes: 0,
         };
         SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap()
     };

@@ -86,25 +86,30 @@ pub fn build_chunk(
 ) -> Result<BuiltChunk, BuildError> {
     validate_previous(state.last_chunk, context.ledger.find_summary(state.shard)?)?;
     let state = ParentState::new(state, None);
-    build_next_chunk(context, &state, batches, Some(candidates), byte_budget, has_hints)
+    build_next_chunk(context, &state, batches, Some(candidates), [byte_budget; 2], has_hints)
 }
 
 /// Like [`build_chunk`]. The caller must have checked [`ParentState::has_summary`] for `context`.
 /// If `candidates` is `None`, the chunk has no transaction at all, not even a release.
+///
+/// `usual_budget` is that of the shard's next chunks, if this one is smaller. The credit window and the
+/// transactions' reserve follow it, because a counted credit can wait for those chunks at no cost.
 pub fn build_next_chunk(
     context: &ChunkContext,
     state: &ParentState,
     batches: &[Arc<VerifiedBatch>],
     candidates: Option<&[Arc<VerifiedTransaction>]>,
-    byte_budget: usize,
+    [byte_budget, usual_budget]: [usize; 2],
     has_hints: bool,
 ) -> Result<BuiltChunk, BuildError> {
     let (has_releases, candidates) = (candidates.is_some(), candidates.unwrap_or_default());
     let (spec, shard) = (context.spec.as_ref(), state.shard());
     let max_witness_bytes = spec.parameters().max_witness_bytes as usize;
     let byte_budget = byte_budget.min(max_witness_bytes);
-    let reserved_bytes = (byte_budget / TRANSACTION_RESERVE_DIVISOR)
+    let usual_budget = usual_budget.clamp(byte_budget, max_witness_bytes);
+    let usual_reserve = (usual_budget / TRANSACTION_RESERVE_DIVISOR)
         .min(candidates.len() * RESERVED_BYTES_PER_CANDIDATE);
+    let reserved_bytes = usual_reserve.min(byte_budget - byte_budget / TRANSACTION_RESERVE_DIVISOR);
 
     let credits = batches.iter().flat_map(|batch| &batch.batch().credits);
     let credits = credits.take(byte_budget / HASH_BYTES);
@@ -123,7 +128,7 @@ pub fn build_next_chunk(
     let incoming = Vec::from_iter(batches.iter().map(SelectedBatch::to_incoming));
     let partial_batch = batches.iter().find_map(SelectedBatch::find_partial_id);
     selector.apply_batches(&ChunkInput { incoming: &incoming, partial_batch, ..selector.input })?;
-    selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
+    selector.declare_credit_window(&inbox, &batches, usual_budget - usual_reserve);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
     let mut transactions = match has_releases {
         true => selector.select_releases(byte_budget / RELEASE_SHARE_DIVISOR),
@@ -261,8 +266,9 @@ impl<'a> Selector<'a> {
         let sources = spec.iter_shards().filter(|&source| source != shard);
         let demand: usize =
             sources.map(|source| usize::from(ledger.get_demand(source, shard))).sum();
-        let is_overloaded =
-            inbox_count > fitting_count && ledger.count_mandatory_credits(spec, shard) > 0;
+        // A shard that carries the default window needs no lower one, because an inbox has at most two.
+        let is_overloaded = fitting_count < inbox_count.min(default_window)
+            && ledger.count_mandatory_credits(spec, shard) > 0;
         let window = if is_overloaded {
             credits_per_block / 2
         } else if previous_window < default_window && demand > credits_per_block / 2 {

@@ -126,16 +126,21 @@ impl<'a> ParentState<'a> {
         if self.update.is_none() {
             return self.base.trie.visit_proof(sorted_indexes, visit_hash);
         }
-        self.visit_added_proof(sorted_indexes.iter().map(|&one| (one, true)).collect(), visit_hash)
+        self.visit_added_proof(
+            sorted_indexes.iter().map(|&one| (one, true)).collect(),
+            usize::MAX,
+            visit_hash,
+        )
     }
 
     /// See [`basalt_trie::Trie::visit_added_proof`].
     pub(crate) fn visit_added_proof(
         &self,
         sorted_leaves: Vec<(u32, bool)>,
+        level_count: usize,
         visit_hash: impl FnMut(&Hash),
     ) {
         let trie_update = self.update.and_then(|update| update.trie_update.as_ref());
-        self.base.trie.visit_added_proof(trie_update, sorted_leaves, visit_hash)
+        self.base.trie.visit_added_proof(trie_update, sorted_leaves, level_count, visit_hash)
     }
 }

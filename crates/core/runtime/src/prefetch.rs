@@ -9,7 +9,8 @@
 //! the rest: the credit batches || the leaves || the hashes of their proof that no earlier segment has
 //! ```
 //!
-//! The leaves and hashes are those after the shard's previous chunk, which need not be final yet.
+//! The leaves and hashes are those after the shard's previous chunk, which need not be final yet. A segment
+//! omits the hashes of large subtrees: a later leaf probably lies in those, and makes the hash unnecessary.
 
 use std::{collections::BTreeMap, convert::identity, io, sync::Arc};
 
@@ -50,6 +51,8 @@ pub struct SegmentInput<'a> {
     pub candidates: &'a [Arc<VerifiedTransaction>],
     /// Whether the witness will have signature hints.
     pub has_hints: bool,
+    /// The witness bytes that this segment, the later ones and the delta will probably have together.
+    pub remaining_bytes: usize,
 }
 
 /// Builds the segments of one chunk. None repeats what an earlier one has.
@@ -106,14 +109,17 @@ impl SegmentBuilder {
             HashSet::from_iter(input.update.iter().flat_map(|one| one.transaction_hashes()));
         let candidates = (input.candidates.iter())
             .filter(|one| !self.has_transaction(&one.hash) && !executed.contains(&one.hash));
-        let credit_count: usize = batches.clone().map(|one| one.transfers.len()).sum();
-        let leaf_bytes = estimate_credit_bytes(
-            state.leaf_count(),
-            self.leaf_indexes.len() + credit_count + candidates.clone().count(),
-        );
+        // A path ends where it joins one of those before it.
+        let estimate_leaf_bytes = |selection: &Selection| {
+            estimate_credit_bytes(
+                state.leaf_count(),
+                self.leaf_indexes.len() + selection.leaves.len(),
+            )
+        };
         let add_leaf = |selection: &mut Selection, account, depth: AccessDepth| {
             let Some(index) = state.find_leaf_index(spec, account) else { return };
-            let is_sent = self.leaf_indexes.contains(&index);
+            let (is_sent, leaf_bytes) =
+                (self.leaf_indexes.contains(&index), estimate_leaf_bytes(selection));
             // A segment has the key of each of its signatures.
             if depth > AccessDepth::Balances || !is_sent {
                 let selected_depth = selection.leaves.entry(index).or_insert_with(|| {
@@ -145,7 +151,8 @@ impl SegmentBuilder {
             selection.transactions.push(candidate);
         }
         for delivery in batches {
-            if selection.estimated_bytes + delivery.transfers.len() * leaf_bytes / 2 <= max_bytes {
+            let batch_bytes = delivery.transfers.len() * estimate_leaf_bytes(&selection);
+            if selection.estimated_bytes + batch_bytes / 2 <= max_bytes {
                 let batch = sum_delivery(spec, delivery);
                 batch.credits.iter().for_each(|credit| {
                     add_leaf(&mut selection, credit.account, AccessDepth::Balances)
@@ -176,11 +183,17 @@ impl SegmentBuilder {
             write_leaf(&mut rest, &state, leaf, Some(input.height));
             key_offsets.extend(rest[offset..].first_chunk().map(|key| (PublicKey(*key), offset)));
         }
+        let later_bytes = input.remaining_bytes.saturating_sub(estimated_bytes);
+        let later_leaf_count = leaves.len() * later_bytes / estimated_bytes;
+        // A higher subtree has over half a later leaf on average.
+        let level_count = (parent.leaf_count() as usize)
+            .checked_div(later_leaf_count)
+            .map_or(usize::MAX, |spacing| (spacing / 2).max(1).ilog2() as usize + 1);
         let mut paths = Vec::from_iter(self.leaf_indexes.iter().map(|&index| (index, false)));
         let added = leaves.into_keys().filter(|&index| self.leaf_indexes.insert(index));
         paths.extend(added.map(|index| (index, true)));
         paths.sort_unstable();
-        parent.visit_added_proof(paths, |hash| rest.extend(hash.0));
+        parent.visit_added_proof(paths, level_count, |hash| rest.extend(hash.0));
 
         let mut segment = Vec::with_capacity(estimated_bytes);
         let (domain, mut claims) = (input.spec.get_signing_domain(input.height), Vec::new());

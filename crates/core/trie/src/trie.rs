@@ -106,15 +106,19 @@ impl Trie {
 
     /// Visits the hashes that the proof of all `sorted_leaves` has, and the proof of the unmarked ones
     /// lacks, in proof order. Each leaf is an index and a mark. Nodes of `update` replace this trie's.
+    /// It visits only the lowest `level_count` levels.
     pub fn visit_added_proof(
         &self,
         update: Option<&TrieUpdate>,
         sorted_leaves: Vec<(u32, bool)>,
+        level_count: usize,
         mut visit_hash: impl FnMut(&Hash),
     ) {
         let mut nodes = sorted_leaves;
         // Appended leaves can add levels.
-        for level in 0..update.map_or(self.levels.len(), |update| update.levels.len()) {
+        for level in
+            0..update.map_or(self.levels.len(), |update| update.levels.len()).min(level_count)
+        {
             let hashes = self.levels.get(level).map_or(&[][..], Vec::as_slice);
             let pairs = || nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
             let siblings = Vec::from_iter(pairs().filter_map(|pair| {

@@ -58,6 +58,8 @@ pub struct Mempool {
     payments: BTreeSet<PaymentKey>,
     /// The last chunk of the state that [`Self::remove_unusable`] has seen.
     chunk_height: Height,
+    /// See [`Self::find_oldest_arrival`].
+    oldest_arrival_height: Option<Height>,
 }
 
 impl Mempool {
@@ -79,6 +81,7 @@ impl Mempool {
             heavy_senders: HashSet::default(),
             payments: BTreeSet::new(),
             chunk_height: Height(0),
+            oldest_arrival_height: None,
         }
     }
 
@@ -472,6 +475,11 @@ impl Mempool {
         self.policy
             .copies
             .remove_matching(|copy| copy.signed.transaction.expiry_height <= ledger.height());
+        let first_copies =
+            self.policy.copies.iter_origins().filter_map(|(_, queue)| queue.get_range(0).next());
+        self.oldest_arrival_height = (self.entries.values().map(|entry| entry.arrival_height))
+            .chain(first_copies.map(|(_, copy)| copy.arrival.height))
+            .min();
         let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, capacity.into());
         self.policy.advance_cutoffs(limits);
         if self.policy.update_blocking_shards() && self.policy.backlog.has_divided_entry() {
@@ -484,6 +492,11 @@ impl Mempool {
                 }
             }
         }
+    }
+
+    /// Returns the arrival height of the oldest transaction or copy at the last [`Self::advance`].
+    pub fn find_oldest_arrival(&self) -> Option<Height> {
+        self.oldest_arrival_height
     }
 
     /// Returns the candidates for the next chunk in order of priority, with each sender's nonces

@@ -29,6 +29,7 @@ fn measure_chunk(
 
     let deliveries = Vec::from_iter(sample.batches.iter().map(|batch| batch.delivery().clone()));
     let mut builder = SegmentBuilder::default();
+    let mut sent_bytes = 0;
     let build_segment = |index| {
         let input = SegmentInput {
             spec,
@@ -38,10 +39,13 @@ fn measure_chunk(
             deliveries: &deliveries,
             candidates: &sample.candidates[..transfer_count * 5 / 6 * index / segment_count],
             has_hints: false,
+            remaining_bytes: witness.len().saturating_sub(sent_bytes),
         };
         let is_last = index == segment_count;
         let max_bytes = if is_last { usize::MAX } else { witness.len() / segment_count };
-        builder.build_segment(&input, 0, max_bytes).unwrap()
+        let segment = builder.build_segment(&input, 0, max_bytes).unwrap();
+        sent_bytes += segment.len();
+        segment
     };
     let segments = measurements.record_time("segments: build, us", || {
         Vec::from_iter((1..=segment_count).map(build_segment))

@@ -46,6 +46,7 @@ fn build_input<'a>(ledger: &'a TestLedger, candidates: &'a Candidates) -> Segmen
         deliveries: &[],
         candidates,
         has_hints: false,
+        remaining_bytes: 0,
     }
 }
 
@@ -99,6 +100,28 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
 }
 
 #[test]
+fn segments_that_expect_later_leaves_send_fewer_unused_hashes() {
+    let ledger = create_ledger();
+    let pool = Vec::from_iter((0..4).flat_map(|seed| sign_transfers(&ledger, 0, seed)));
+    let witness = ledger.build_chunk(SHARD, &pool, usize::MAX).witness;
+    let [unaware_bytes, aware_bytes] = [0, witness.len()].map(|mut remaining_bytes| {
+        let mut builder = SegmentBuilder::default();
+        let segments = [40, 80, 120].map(|count| {
+            let candidates = pool[..count].to_vec();
+            let input = SegmentInput { remaining_bytes, ..build_input(&ledger, &candidates) };
+            let segment = builder.build_segment(&input, 0, usize::MAX).unwrap();
+            remaining_bytes = remaining_bytes.saturating_sub(segment.len());
+            segment
+        });
+        let sources = segments.each_ref().map(Vec::as_slice);
+        let delta = encode_delta(&witness, &sources);
+        assert_eq!(decode_delta(&delta, &sources, witness.len()).unwrap(), witness);
+        sources.concat().len() + delta.len() - witness.len()
+    });
+    assert!(5 * aware_bytes < 4 * unaware_bytes, "{aware_bytes} and {unaware_bytes} added bytes");
+}
+
+#[test]
 fn chunk_on_a_pending_update_equals_the_one_on_the_committed_state() {
     let mut ledger = create_ledger();
     let mut previous = [0, 1].map(|shard| sign_transfers(&ledger, shard, 0)).concat();
@@ -118,8 +141,14 @@ fn chunk_on_a_pending_update_equals_the_one_on_the_committed_state() {
     assert_eq!(summary.account_count, ACCOUNT_COUNT + 1);
     assert!(state.has_summary(&summary) && !ParentState::new(&base, None).has_summary(&summary));
     let batches = Vec::from_iter(ledger.batches.values().cloned());
-    let built =
-        build_next_chunk(&ledger.context, &state, &batches, Some(&candidates), usize::MAX, false);
+    let built = build_next_chunk(
+        &ledger.context,
+        &state,
+        &batches,
+        Some(&candidates),
+        [usize::MAX; 2],
+        false,
+    );
     assert_eq!(built, Ok(expected));
 }
 

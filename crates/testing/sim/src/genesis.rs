@@ -128,7 +128,8 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         CurrencyPlan { currency, treasury_key: key }
     });
     let Scenario { nonce_range_count, has_distinct_accounts, .. } = *scenario;
-    let users = Box::new(FundedAccounts { account_count, nonce_range_count, has_distinct_accounts });
+    let users =
+        Box::new(FundedAccounts { account_count, nonce_range_count, has_distinct_accounts });
     let opening_state = OpeningState::new(users, currencies.into(), key, scenario.shard_count);
     let mut committee = CommitteePolicy { allows_unsafe_sizes: true, ..Default::default() };
     if let Some(seat_count) = scenario.seat_count {

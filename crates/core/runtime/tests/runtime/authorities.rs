@@ -287,6 +287,7 @@ fn a_segment_has_the_key_set_that_its_signatures_cover() {
             deliveries: &[],
             candidates: &candidates,
             has_hints: true,
+            remaining_bytes: 0,
         };
         let segment = SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap();
         assert_eq!(VerifiedSegment::new(spec, height, segment).err(), None);

@@ -1,7 +1,7 @@
 //! Grants under sustained traffic, simulated with headers alone. One height is one second.
 
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_runtime::{CreditLimits, LedgerState};
+use basalt_runtime::{CreditLimits, LedgerState, ParentState, build_next_chunk};
 use basalt_types::{AccountId, ChunkHeader, Parameters, ProtocolVersion, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -167,6 +167,38 @@ fn the_credit_window_follows_the_byte_budget_of_the_destination() {
         fixture.include_chunks(&chunks);
         assert_eq!(fixture.ledger().get_grants(fixture.spec(), ShardId(1))[0], expected);
     }
+}
+
+#[test]
+fn a_chunk_below_the_usual_budget_keeps_the_credit_window_and_prefers_transactions() {
+    let mut fixture = TestLedger::new(&TestConfig {
+        shard_count: 2,
+        accounts_per_shard: 8192,
+        ..TestConfig::default()
+    });
+    let sign_transfers = |fixture: &TestLedger, shard: u64, indexes: std::ops::Range<u64>| {
+        let sign_transfer =
+            |index| fixture.sign_transfer(AccountId(2 * index + shard), AccountId(2 * index), 1, 0);
+        Vec::from_iter(indexes.map(sign_transfer))
+    };
+    // The 8,000 credits of shard 0 become overdue.
+    for indexes in [1..4001, 4001..8001, 0..0] {
+        fixture.advance_without(&[ShardId(0)], &sign_transfers(&fixture, 1, indexes));
+    }
+    let (batches, candidates) =
+        (Vec::from_iter(fixture.batches.values().cloned()), sign_transfers(&fixture, 0, 1..1001));
+    let state = ParentState::new(&fixture.states[0], None);
+    let [small, reduced] = [100_000, 360_000].map(|usual_budget| {
+        let budgets = [100_000, usual_budget];
+        let built =
+            build_next_chunk(&fixture.context, &state, &batches, Some(&candidates), budgets, false);
+        let header = built.unwrap().chunk.header;
+        (header.credit_demands[0], header.transaction_count)
+    });
+    assert!(
+        small.0 < 1000 && reduced.0 >= 4096 && reduced.1 > 2 * small.1,
+        "{small:?}, {reduced:?}"
+    );
 }
 
 #[test]

@@ -156,8 +156,9 @@ impl ChunkPipelines {
             }
             if let Some(producer) = current.producers.get_mut(&shard) {
                 let prefetcher = current.prefetchers.get_mut(&shard);
+                let is_served = context.chain.is_shard_served(shard, source.find_oldest_arrival());
                 producer.poll_build(context, &current.height, source, prefetcher, |context| {
-                    poll_earlier_chunks(context, late, shard)
+                    poll_earlier_chunks(context, late, shard, is_served)
                 });
             }
         }
@@ -176,8 +177,10 @@ impl ChunkPipelines {
         shard: ShardId,
         source: &mut impl ChunkSource,
     ) {
-        let is_predictable =
-            source.find_prepared_header().is_some_and(|one| self.expects_chunk(one));
+        let is_early = source.planner().plan().starts_segments_early && self.proposal.is_none();
+        let is_predictable = (source.find_prepared_header()).is_some_and(|one| {
+            self.expects_chunk(one) || is_early && one.height == self.current.height.height()
+        });
         let Self { current, next, late, proposal, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
@@ -302,12 +305,13 @@ fn poll_earlier_chunks(
     context: &mut Context,
     pipelines: &mut [ChunkPipeline],
     shard: ShardId,
+    is_served: bool,
 ) -> Decision {
     let mut decision = Decision::Build;
     for ChunkPipeline { height, progress, .. } in pipelines {
         match progress
             .get_mut(&shard)
-            .map(|progress| progress.poll_decision(context, height, shard))
+            .map(|progress| progress.poll_decision(context, height, shard, is_served))
         {
             None | Some(Decision::Build) => {}
             Some(Decision::Compete) => decision = Decision::Compete,

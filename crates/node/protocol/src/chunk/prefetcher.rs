@@ -5,9 +5,11 @@
 //! misses the parent block.
 //!
 //! - Start: Once the previous chunk is certified in time for the next block, or is in its proposal. After
-//!   a late chunk, segments thus fill the height in which the shard builds none.
+//!   a late chunk, segments thus fill the height in which the shard builds none. A hot shard with early
+//!   certificates starts once it has that chunk's body.
 //! - Further ones: Every [`INTERVAL_MS`], until [`FINAL_MARGIN_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
+//! - That share exceeds the limit of a segment: The next one follows at once.
 //! - The pending work exceeds the chunk's budget: What the chunk would select with a slightly smaller
 //!   one. The chunk then selects these transactions first, also if its budget has fallen.
 //! - The network is congested: At most the size of the latest chunk, and none for a full one. Without idle times, slow members would fall ever further
@@ -92,6 +94,8 @@ pub(crate) struct BuiltSegment {
     recipients: Recipients,
     /// `None` if the segment would have been too small.
     payload: Option<(Bytes, Vec<Arc<WitnessPart>>)>,
+    /// Whether the limit of a segment has left out work that was due.
+    is_truncated: bool,
 }
 
 pub(super) struct Prefetcher {
@@ -100,7 +104,7 @@ pub(super) struct Prefetcher {
     is_blocked: bool,
     /// Whether the budget or the relay allowance has left out any pending work.
     is_limited: bool,
-    /// When the latest job started.
+    /// When the latest job started, unless the next one is due at once.
     started_at: Option<Duration>,
     is_closed: bool,
     sent: SentSegments,
@@ -195,7 +199,7 @@ impl Prefetcher {
         };
         // The builder has the better estimate.
         if 2 * input.unsent_bytes >= min_bytes {
-            self.start_job(context, height, (plan, input), (min_bytes, max_bytes));
+            self.start_job(context, height, (plan, input), (min_bytes, max_bytes, expected_bytes));
         }
     }
 
@@ -204,7 +208,7 @@ impl Prefetcher {
         context: &mut Context,
         height: &ChunkHeight,
         (plan, input): (Plan, PrefetchInput),
-        (min_bytes, max_bytes): (usize, usize),
+        (min_bytes, max_bytes, remaining_bytes): (usize, usize, usize),
     ) {
         self.is_blocked = true;
         let shard = self.shard;
@@ -222,7 +226,9 @@ impl Prefetcher {
         let limit_bytes =
             allowance.get_max_witness_bytes().min(get_max_segment_bytes(&encoder.spec));
         // The builder only estimates the size.
-        let max_bytes = max_bytes.min(limit_bytes - limit_bytes / 4);
+        let fitting_bytes = limit_bytes - limit_bytes / 4;
+        let is_truncated = max_bytes.min(input.unsent_bytes) > fitting_bytes;
+        let max_bytes = max_bytes.min(fitting_bytes);
         if max_bytes < min_bytes {
             return;
         }
@@ -244,6 +250,7 @@ impl Prefetcher {
                     deliveries: &deliveries,
                     candidates: &candidates,
                     has_hints,
+                    remaining_bytes,
                 };
                 builder.build_segment(&input, min_bytes, max_bytes).map(Bytes::from)
             };
@@ -254,7 +261,8 @@ impl Prefetcher {
                 let manifest = encoder.build_manifest(&audience, format, bytes.len());
                 (bytes.clone(), encoder.encode_parts(manifest, bytes))
             });
-            let built = BuiltSegment { builder, recipients: audience.recipients, payload };
+            let built =
+                BuiltSegment { builder, recipients: audience.recipients, payload, is_truncated };
             Some(ChunkJobResult::SegmentBuilt(built.into()))
         });
     }
@@ -265,10 +273,11 @@ impl Prefetcher {
         context: &mut Context,
         height: &ChunkHeight,
         dissemination: &mut Dissemination,
-        BuiltSegment { builder, recipients, payload }: BuiltSegment,
+        BuiltSegment { builder, recipients, payload, is_truncated }: BuiltSegment,
     ) {
         self.is_blocked = false;
         let Some((bytes, parts)) = payload.filter(|_| !self.is_closed) else { return };
+        self.started_at.take_if(|_| is_truncated);
         self.sent.builder = builder.into();
         self.sent.started_at.get_or_insert(context.timers.now());
         self.sent.next_relay_index += parts.len() as u16;

@@ -117,8 +117,12 @@ pub(super) fn start_build(
     let mut encoder = PayloadEncoder::new(context, height, shard, plan);
     encoder.next_relay_index = segments.next_relay_index;
     let Audience { recipients, allowance } = encoder.build_audience(height, recipients);
-    let remaining_bytes = allowance.skip_relays(segments.next_relay_index).get_max_witness_bytes();
-    let max_bytes = allowance.get_max_witness_bytes().min(segments.count_bytes() + remaining_bytes);
+    let max_bytes =
+        allowance.get_max_prefetched_bytes(segments.next_relay_index, segments.count_bytes());
+    let usual_budget = source.planner().plan().byte_budget.min(max_bytes);
+    let max_bytes = plan
+        .max_closing_bytes
+        .map_or(max_bytes, |bytes| max_bytes.min(segments.count_bytes() + bytes));
     let (parent_hash, is_early) = (parent.hash(), !height.is_parent_final());
     let BuildInput { view, update, batches, candidates, min_budget } =
         source.select_input(plan.byte_budget.min(max_bytes), &segments.builder, is_early);
@@ -149,7 +153,14 @@ pub(super) fn start_build(
             // The state has moved on if a block has included another chunk.
             state.has_summary(&parent.ledger.shards()[shard.as_index()]).then(|| {
                 let candidates = (!is_empty).then_some(&candidates[..]);
-                build_next_chunk(&parent, &state, &batches, candidates, byte_budget, has_hints)
+                build_next_chunk(
+                    &parent,
+                    &state,
+                    &batches,
+                    candidates,
+                    [byte_budget, usual_budget],
+                    has_hints,
+                )
             })
         });
         let prepare_chunk = |built| setup.prepare_chunk(built, batches, &segments, audiences);

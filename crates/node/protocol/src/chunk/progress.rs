@@ -12,8 +12,8 @@
 //!
 //! Only a certificate counts once the producer is silent, because nobody else can grow its committee.
 //!
-//! Nobody waits for the replica whose turn is next, or after a long run without a timely chunk, and
-//! proposers then prefer the timely chunk. Faulty replicas thus cannot cancel all turns but their own.
+//! Nobody waits for the replica whose turn is next, or after a long run without a timely chunk that leaves
+//! transactions waiting, and proposers then prefer the timely chunk. Faulty replicas thus cannot cancel all turns but their own.
 //!
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
@@ -130,6 +130,7 @@ impl Progress {
         context: &mut Context,
         height: &ChunkHeight,
         shard: ShardId,
+        is_served: bool,
     ) -> Decision {
         if self.certified_at.is_none()
             && self.announcer.is_some_and(|id| context.peers.reachability.is_silent(id))
@@ -137,7 +138,7 @@ impl Progress {
             return Decision::Build;
         }
         let is_predecessor = height.height().next() == context.chain.height();
-        let may_displace = |id| context.chain.may_displace_turn(shard, id);
+        let may_displace = |id| context.chain.may_displace_turn(shard, id, is_served);
         if !is_predecessor && !context.chain.is_loaded() || !self.announcer.is_none_or(may_displace)
         {
             return Decision::Compete;

@@ -4,7 +4,7 @@ use std::{sync::Arc, task::Poll};
 
 use basalt_kernel::Timers;
 use basalt_runtime::{SegmentBuilder, StateUpdate, VerifiedBatch, VerifiedTransaction};
-use basalt_types::{ChunkHeader, Hash, ReceiptDelivery};
+use basalt_types::{ChunkHeader, Hash, Height, ReceiptDelivery};
 use parking_lot::Mutex;
 
 use super::{Planner, Proposal};
@@ -72,6 +72,9 @@ pub(crate) trait ChunkSource {
 
     /// Returns whether the forwarded transactions exceed a chunk. Faulty replicas can feign that.
     fn has_copy_backlog(&self) -> bool;
+
+    /// Returns the arrival height of the oldest pending transaction. Faulty replicas can lower it.
+    fn find_oldest_arrival(&self) -> Option<Height>;
 
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;

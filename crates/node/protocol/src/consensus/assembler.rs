@@ -174,8 +174,11 @@ fn get_preferred_height(chain: &HeightContext, shard: ShardId) -> Height {
     let parent_height = chain.head.height();
     let is_late_preferred = chain.is_includable(shard, parent_height)
         && (chain.has_timely_chunk(shard, 2)
-            || chain
-                .may_displace_turn(shard, chain.head.predict_chunk_producer(shard, parent_height)));
+            || chain.may_displace_turn(
+                shard,
+                chain.head.predict_chunk_producer(shard, parent_height),
+                false,
+            ));
     if is_late_preferred { parent_height } else { chain.height() }
 }
 

@@ -158,18 +158,35 @@ impl HeightContext {
         chunks.any(|chunk| chunk.header.delay_blocks == 0)
     }
 
+    /// Returns whether the chunks of `shard` keep coming and take its pending transactions, of which
+    /// the oldest arrived at `oldest_arrival`. Large chunks do so although all of them are late.
+    pub fn is_shard_served(&self, shard: ShardId, oldest_arrival: Option<Height>) -> bool {
+        let chunk_height = self.head.ledger().shards()[shard.as_index()].last_chunk.height;
+        let count_blocks = |height| self.head.height().count_blocks_since(height);
+        count_blocks(chunk_height) <= MAX_INCLUSION_DELAY_BLOCKS.into()
+            && oldest_arrival
+                .is_none_or(|height| count_blocks(height) < MAX_DISPLACEMENT_RUN_BLOCKS as u64)
+    }
+
     /// Returns whether this height's chunk of `shard` yields to an earlier one of `producer`.
     ///
     /// It does not yield to the replica whose turn is next, which could otherwise cancel all turns but its
-    /// own. Colluding replicas could too, so a run of displacements ends unless the load explains it.
+    /// own. Colluding replicas could too, so a run of displacements ends unless the load explains it, or
+    /// `is_served` by [`Self::is_shard_served`], which only replicas know.
     ///
     /// Under load, demotions shift the schedule in most blocks and often give an honest `producer` the
     /// next turn once. That turn then counts only if the current schedule also has the earlier one.
-    pub fn may_displace_turn(&self, shard: ShardId, producer: ValidatorId) -> bool {
+    pub fn may_displace_turn(
+        &self,
+        shard: ShardId,
+        producer: ValidatorId,
+        is_served: bool,
+    ) -> bool {
         let duties = self.head.duties();
         let has_next_turn = duties.find_backup_producer(shard) == Some(producer);
         if !self.is_loaded() {
-            return !has_next_turn && self.has_timely_chunk(shard, MAX_DISPLACEMENT_RUN_BLOCKS);
+            return !has_next_turn
+                && (is_served || self.has_timely_chunk(shard, MAX_DISPLACEMENT_RUN_BLOCKS));
         }
         let has_earlier_turn = |delay_blocks: u8| {
             let height = Height(self.height().0.saturating_sub(delay_blocks.into()));

@@ -5,7 +5,7 @@ use std::task::Poll;
 use basalt_kernel::Timers;
 use basalt_mempool::{Candidates, Query};
 use basalt_runtime::{SegmentBuilder, TRANSACTION_RESERVE_DIVISOR};
-use basalt_types::{ChunkHeader, Hash};
+use basalt_types::{ChunkHeader, Hash, Height};
 
 use super::{Replica, ingress::Ingress};
 use crate::chunk::{BuildInput, ChunkSource, Planner, PrefetchInput, Proposal};
@@ -71,6 +71,10 @@ impl ChunkSource for Replica {
 
     fn has_copy_backlog(&self) -> bool {
         self.ingress.mempool.has_copy_backlog()
+    }
+
+    fn find_oldest_arrival(&self) -> Option<Height> {
+        self.ingress.mempool.find_oldest_arrival()
     }
 
     fn find_prepared_header(&self) -> Option<&ChunkHeader> {

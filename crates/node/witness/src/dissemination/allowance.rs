@@ -49,6 +49,9 @@ const SMALL_DATA_PART_COUNT: usize = 4;
 const MIN_PART_BYTES: usize = 4 << 10;
 /// A larger allowance permits more parts instead of larger ones.
 const FULL_PART_BYTES: usize = 64 << 10;
+/// A delta saves less than the size of its segments, by up to that size divided by this: later leaves
+/// replace some of their hashes, and each copy needs an instruction.
+const UNUSED_SEGMENT_DIVISOR: usize = 3;
 
 /// The proven demand of one shard.
 struct Demand {
@@ -189,6 +192,14 @@ impl RelayAllowance {
         self.max_data_part_count * self.max_part_bytes
     }
 
+    /// Returns the size of the largest witness whose delta fits, after segments of `segment_bytes` have
+    /// used `relay_count` relays. Relays refuse a larger delta, and the producer then makes every copy.
+    pub fn get_max_prefetched_bytes(self, relay_count: u16, segment_bytes: usize) -> usize {
+        let copied_bytes = segment_bytes - segment_bytes / UNUSED_SEGMENT_DIVISOR;
+        let delta_bytes = self.skip_relays(relay_count).get_max_witness_bytes();
+        self.get_max_witness_bytes().min(copied_bytes + delta_bytes)
+    }
+
     /// Returns the largest permitted layout.
     pub fn get_max_layout(self) -> PartLayout {
         PartLayout {
@@ -203,10 +214,13 @@ impl RelayAllowance {
     }
 
     /// Returns the permitted layout that is closest to `preferred`, if the witness is not too large.
+    /// A large one leaves half of the relays to later payloads if larger parts permit that, as they do
+    /// for few recipients.
     pub fn fit_layout(self, preferred: PartLayout) -> PartLayout {
         let min_count = (preferred.witness_bytes as usize).div_ceil(self.max_part_bytes);
-        let data_part_count =
-            min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count.max(1));
+        let share = (self.max_data_part_count / 2).max(MIN_DATA_PART_COUNT);
+        let preferred_count = share.min(preferred.data_part_count.into());
+        let data_part_count = min_count.max(preferred_count).min(self.max_data_part_count.max(1));
         PartLayout { data_part_count: data_part_count as u16, ..preferred }
     }
 }
@@ -262,6 +276,17 @@ mod tests {
             }
             assert_eq!(counts, expected);
             assert!(usize::from(relay_index) <= allowance.max_data_part_count);
+        }
+    }
+
+    #[test]
+    fn largest_witness_for_few_members_leaves_relays_for_both_growths() {
+        let mut relay_index = 130;
+        for _ in 0..crate::MAX_GROWTH_COUNT {
+            let allowance = compute_allowance(20_000, 0, 6).skip_relays(relay_index);
+            let layout = allowance.fit_layout(PartLayout::new(8 << 20, 120_000));
+            assert!(allowance.permits_layout(layout), "{allowance:?}, {layout:?}");
+            relay_index += layout.count_parts() as u16;
         }
     }
 

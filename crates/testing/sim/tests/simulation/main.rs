@@ -18,6 +18,7 @@ mod full_disks;
 mod history;
 mod history_operations;
 mod holds;
+mod hot_shards;
 mod isolation;
 mod last_copy;
 mod late_chunks;

@@ -11,6 +11,8 @@
 //!   faulty producer can report any size and latency.
 //! - While many other shards miss blocks, one chunk raises it by at most a quarter, or to that largest
 //!   size or the mean of all shards. Its latency may then be that of a height in which few shards sent anything.
+//! - The shard is hot, and its certificate met the target: At least a quarter above the chunk's size. The
+//!   load latency includes time for segments, and would hold such a shard below its demand.
 //! - Blocks record the chunk's producer as late: The budget stays.
 //! - Every block that could include a chunk lacks it: The budget halves.
 //! - The chain has halted: At most 1.5 times that largest size. All shards then fill their budgets at once,
@@ -83,6 +85,11 @@ impl Budget {
             false => rounded_size * ratio,
         };
         self.limit = Some(estimate.min(highest).max(lowest));
+    }
+
+    /// Raises the limit after a chunk of a hot shard whose certificate met the target.
+    pub fn record_hot_chunk(&mut self, size: usize, max_size: f64) {
+        self.limit = Some(self.get_limit(max_size).max(size as f64 * MAX_LOADED_FACTOR));
     }
 
     /// Records the first block after a halt.

@@ -30,6 +30,7 @@
 //! A chunk is never sent before its parent has its prevotes, nor without segments before that is final and applied.
 
 mod budget;
+mod relative_load;
 #[cfg(test)]
 mod tests;
 
@@ -39,7 +40,7 @@ use basalt_chain::ChainHead;
 use basalt_kernel::Timers;
 use basalt_types::{Block, BlockBody, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
-use self::budget::Budget;
+use self::{budget::Budget, relative_load::RelativeLoad};
 use super::prefetcher::MIN_SEGMENT_PARTS;
 use crate::ProtocolConfig;
 use crate::context::Context;
@@ -60,6 +61,9 @@ const TIMELY_RATIO: f64 = 2.0;
 const LOADED_DIVISOR: usize = 8;
 /// A chunk that competes with an announced one has the budget divided by this.
 pub(super) const COMPETING_BUDGET_DIVISOR: usize = 2;
+/// The budget of a hot shard is measured with segments. Without them, over `max_chunk_bytes` divided by
+/// this would miss the second block too.
+const CLOSING_SHARE_DIVISOR: usize = 3;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
 const INITIAL_OPERATION_BYTES: f64 = 300.0;
 const MIN_SAMPLE_OPERATIONS: usize = 16;
@@ -73,10 +77,10 @@ const BASE_LEAD_MS: u32 = 200;
 const LEAD_CONVERGENCE_GAIN: f64 = 0.03;
 /// The range of times after the start of their height at which certificates should arrive.
 const LEAD_TARGETS_MS: [u32; 2] = [100, 250];
+/// Certificates that arrive by this time into their height leave room for early segments.
+const EARLY_SEGMENT_MARGIN_MS: u32 = 400;
 /// A single hot or slow shard does not move this percentile of a block's certificate times.
 const CERTIFICATE_PERCENTILE: usize = 90;
-/// A shard with this multiple of the mean number of operations is hot.
-const HOT_FACTOR: usize = 3;
 
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
@@ -90,12 +94,17 @@ const FIXED_LATENCY_MS: u32 = 240;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Plan {
     pub byte_budget: usize,
+    /// The limit for the part of the witness that no segment has, or `None` if that is `byte_budget`.
+    pub(super) max_closing_bytes: Option<usize>,
     /// How long before the start of the height the chunk is sent.
     pub lead_time: Duration,
     /// The factor by which the latest chunk's latency could grow in the one-block cycle.
     pub timely_ratio: f64,
     /// Whether many shards have recently missed blocks, and this one is not hot.
     pub(super) is_congested: bool,
+    /// Whether segments start before the previous chunk's certificate. A hot shard needs the whole
+    /// block for them. But a late chunk wastes them, so the latest certificates must show spare capacity.
+    pub(super) starts_segments_early: bool,
     pub(super) expected_bytes: usize,
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
@@ -120,8 +129,12 @@ pub(super) struct Observation {
     /// The size of its witness, according to its producer and the proposer.
     reported_bytes: Option<u32>,
     mean_operation_count: usize,
+    /// The share of all shards that have no chunk in the block.
+    missing_share: f64,
     /// The number of blocks since the execution height of the shard's latest chunk.
     age_blocks: u64,
+    /// When the proposer had the certificate of the shard's chunk, from the start of its execution height.
+    certified_after: Duration,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
     /// Whether this block or its parent lacks the chunks of many other shards.
@@ -159,6 +172,7 @@ impl Observation {
             LOADED_DIVISOR * missing.count() > usize::from(head.spec().shard_count())
         };
         let timeout_ms = head.spec().parameters().endorsement_timeout_ms;
+        let interval_ms = head.spec().parameters().block_interval_ms;
         let get_time_ms = |chunk: &IncludedChunk| match chunk.header.delay_blocks {
             0 => u32::from(chunk.certified_after_ms),
             _ => timeout_ms,
@@ -175,16 +189,16 @@ impl Observation {
             reported_bytes: own_chunk.map(|chunk| chunk.witness_bytes),
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
+            missing_share: 1.0 - body.chunks.len() as f64 / f64::from(head.spec().shard_count()),
             age_blocks: block.header.height.count_blocks_since(latest_height),
+            certified_after: own_chunk.map_or(Duration::MAX, |chunk| {
+                let delay_ms = interval_ms * u32::from(chunk.header.delay_blocks);
+                Duration::from_millis((delay_ms + u32::from(chunk.certified_after_ms)).into())
+            }),
             is_loaded: heads.into_iter().any(lacks_many_shards),
             certificate_delay: time_ms.map(|&time_ms| Duration::from_millis(time_ms.into())),
             ..Self::default()
         }
-    }
-
-    fn is_hot(&self) -> bool {
-        self.operation_count
-            > Some((HOT_FACTOR * self.mean_operation_count).max(MIN_SAMPLE_OPERATIONS))
     }
 }
 
@@ -204,6 +218,7 @@ fn count_applied_credits(
 
 pub(crate) struct Planner {
     budget: Budget,
+    load: RelativeLoad,
     /// Whether only this shard has been late, in a network without wide-area latency. The two-block
     /// cycle exists to amortize that latency, so it would only delay this shard and every block.
     keeps_short_cycle: bool,
@@ -226,6 +241,7 @@ impl Planner {
     pub fn new(config: &ProtocolConfig) -> Self {
         Self {
             budget: Budget::default(),
+            load: RelativeLoad::default(),
             keeps_short_cycle: false,
             congested_blocks: 0,
             own_operation_bytes: INITIAL_OPERATION_BYTES,
@@ -281,6 +297,7 @@ impl Planner {
         observation: Observation,
         idle_time: Duration,
     ) {
+        self.load.record_block(&observation);
         self.latency = observation.reported_latency.unwrap_or(self.latency);
         let max_lead_time = timers.scale_ms(config.max_lead_ms.into());
         let lead_time = self.update_lead_time(timers, observation, max_lead_time).min(idle_time);
@@ -306,9 +323,16 @@ impl Planner {
         let queueing_time = self.latency.saturating_sub(timers.scale_ms(FIXED_LATENCY_MS));
         self.plan = Plan {
             byte_budget,
+            max_closing_bytes: (self.load.is_hot() && config.prefetch)
+                .then_some(config.max_chunk_bytes / CLOSING_SHARE_DIVISOR),
             lead_time,
             timely_ratio: timers.scale_ms(SHORT_CYCLE_LATENCY_MS).div_duration_f64(self.latency),
-            is_congested: self.congested_blocks > 0 && !observation.is_hot(),
+            is_congested: self.congested_blocks > 0 && !self.load.is_hot(),
+            starts_segments_early: self.load.is_hot()
+                && [Some(observation.certified_after), observation.certificate_delay]
+                    .into_iter()
+                    .flatten()
+                    .all(|time| time <= timers.scale_ms(EARLY_SEGMENT_MARGIN_MS)),
             expected_bytes,
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
@@ -329,7 +353,7 @@ impl Planner {
             observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
-            false if is_loaded && !observation.is_hot() => {
+            false if is_loaded && !self.load.is_hot() => {
                 lead_time + timers.scale_ms(LOADED_TARGET_MS)
             }
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
@@ -348,7 +372,12 @@ impl Planner {
             Some(size) if observation.is_producer_late => self.budget.record_size(size),
             Some(size) => {
                 let mean_size = is_loaded.then_some(observation.mean_operation_count);
-                self.budget.record_chunk(size, ratio, mean_size, max_size)
+                self.budget.record_chunk(size, ratio, mean_size, max_size);
+                let is_on_target =
+                    observation.certified_after <= timers.scale_ms(CERTIFICATE_TARGET_MS);
+                if self.load.is_hot() && is_on_target && !self.keeps_short_cycle {
+                    self.budget.record_hot_chunk(size, max_size);
+                }
             }
             // If a chunk was certified in time, the proposers left it out.
             None if age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into()
@@ -379,7 +408,7 @@ impl Planner {
         let common = *self.common_lead_time.insert(common.min(max_lead_time));
         if observation.age_blocks > 0 {
             max_lead_time
-        } else if observation.is_hot() {
+        } else if self.load.is_hot() {
             self.latency.saturating_sub(latest).clamp(common, max_lead_time)
         } else {
             common

@@ -304,7 +304,7 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
     let build_hot_block =
         |size| Observation { mean_operation_count: 100, ..build_block(size, 500) };
     TestPlanner::with_idle_time()
-        .check_leads(&[(build_hot_block(300), 200), (build_hot_block(301), 250)]);
+        .check_leads(&[(build_hot_block(200), 200), (build_hot_block(201), 250)]);
 }
 
 #[test]
@@ -312,6 +312,50 @@ fn hot_lead_is_between_the_common_lead_and_the_maximum() {
     for (latency_ms, expected_ms) in [(1, 200), (2000, 500)] {
         let block = Observation { mean_operation_count: 0, ..build_block(100, latency_ms) };
         TestPlanner::with_idle_time().check_leads(&[(block, expected_ms)]);
+    }
+}
+
+/// Returns a loaded block in which each shard has a late chunk, and this one `factor` times the mean.
+fn build_uneven_block(factor: f64) -> Observation {
+    let block = build_block((1000.0 * factor) as usize, 1600);
+    let certified_after = Duration::from_millis(1500);
+    Observation {
+        mean_operation_count: 1000,
+        age_blocks: 1,
+        is_loaded: true,
+        certified_after,
+        ..block
+    }
+}
+
+#[test]
+fn shard_with_over_twice_the_mean_stays_hot_in_the_blocks_between_its_chunks() {
+    let (mut test, omission) =
+        (TestPlanner::new(), Observation { is_loaded: true, ..build_omission(1) });
+    for (factor, expected) in [(1.9, false), (2.5, true), (1.5, true), (1.2, false)] {
+        let plans = Vec::from_iter(
+            (0..20)
+                .flat_map(|_| [build_uneven_block(factor), omission])
+                .map(|one| test.observe_block(one)),
+        );
+        for plan in &plans[38..] {
+            assert_eq!(
+                (!plan.is_congested, plan.max_closing_bytes.is_some()),
+                (expected, expected),
+                "factor {factor}"
+            );
+        }
+    }
+}
+
+#[test]
+fn budget_of_a_hot_shard_grows_while_its_certificates_meet_the_target() {
+    for (factor, certified_after_ms, expected) in
+        [(4.0, 1250, 5000), (4.0, 1251, 3125), (1.0, 1250, 700)]
+    {
+        let certified_after = Duration::from_millis(certified_after_ms);
+        let block = Observation { certified_after, ..build_uneven_block(factor) };
+        TestPlanner::new().check_budgets(&[(block, expected)]);
     }
 }
 
