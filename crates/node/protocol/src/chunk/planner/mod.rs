@@ -30,7 +30,7 @@
 //! A chunk is never sent before its parent has its prevotes, nor without segments before that is final and applied.
 
 mod budget;
-mod relative_load;
+pub(super) mod relative_load;
 #[cfg(test)]
 mod tests;
 
