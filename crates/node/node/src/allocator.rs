@@ -22,17 +22,15 @@ const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
 /// ones, at intervals that double from [`TRIM_BACKOFF`] to this.
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(640);
 
-/// Keeps freed buffers of a usual witness's size in the process, and returns larger ones to the kernel. Page
-/// faults are slow in a virtual machine, but each arena keeps its own peak, so higher thresholds
-/// cost hundreds of megabytes: see `journal/bug-copies-of-large-batches.md`.
-///
-/// For the same reason, all threads share four arenas.
+/// Keeps freed buffers of a witness's size at the peak load in the process, and returns larger ones to the
+/// kernel. Page faults are slow in a virtual machine (`journal/validator-cpu.md`), but each arena keeps its
+/// own peak, so all threads share four: see `journal/bug-copies-of-large-batches.md`.
 #[allow(unsafe_code)]
 pub(crate) fn configure_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
-        const MMAP_THRESHOLD_BYTES: i32 = 1 << 20;
-        const TRIM_THRESHOLD_BYTES: i32 = 2 << 20;
+        const MMAP_THRESHOLD_BYTES: i32 = 4 << 20;
+        const TRIM_THRESHOLD_BYTES: i32 = 8 << 20;
         const ARENA_COUNT: i32 = 4;
         // SAFETY: `mallopt` takes only integers and locks the allocator while it changes them.
         unsafe {
