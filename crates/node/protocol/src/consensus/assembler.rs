@@ -68,7 +68,7 @@ impl Assembler {
     }
 
     /// Returns whether every shard has a chunk for whose replacement the block no longer waits, or has
-    /// nobody who could produce one.
+    /// nobody who could produce one. `acknowledgements` must be aggregated.
     pub fn poll_complete(
         &self,
         context: &mut Context,
@@ -156,8 +156,7 @@ fn poll_stopped_producers(
 ) -> bool {
     let duties = context.chain.head.duties();
     let producers = [false, true].map(|is_backup| duties.select_producer(shard, is_backup));
-    if !acknowledgements.is_aggregated(&context.chain)
-        || !duties.is_present(producers[0])
+    if !duties.is_present(producers[0])
         || producers.iter().any(|&id| acknowledgements.has_share(id))
     {
         return false;

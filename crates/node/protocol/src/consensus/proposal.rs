@@ -232,8 +232,8 @@ impl Consensus {
         let deadline = self.get_closing_time(context, assembler);
         let earliest = self.get_lock_deadline(&context.timers).max(context.chain.height_start);
         // Only acknowledgements end false absences and confirm chunks, so a block waits for them too.
-        let is_complete = assembler.poll_complete(context, acknowledgements)
-            && acknowledgements.is_aggregated(&context.chain)
+        let is_complete = acknowledgements.is_aggregated(&context.chain)
+            && assembler.poll_complete(context, acknowledgements)
             && context.timers.poll_deadline(earliest).is_ready();
         if !is_complete
             && (context.timers.poll_deadline(deadline).is_pending()
