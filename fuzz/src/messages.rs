@@ -41,6 +41,8 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
     });
     let signature = derive_network_key(SENDER).sign(&block_hash);
     let part = build_parts(2, &[7; 100]).remove(3);
+    let certificates = vec![(block_hash, certificate.aggregate.clone())];
+    let preview = Arc::new(basalt_protocol::Preview { round: Round(1), certificates });
     let indexes = Bitmap::from_indexes(6, [1]);
     let roles = basalt_protocol::PartRoles {
         active: Bitmap::from_indexes(6, [3]),
@@ -58,6 +60,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::CertifiedChunk(Box::new(included)),
         HeightMessage::Acknowledgement { share, speed: basalt_protocol::SpeedReport::UNKNOWN },
         HeightMessage::Proposal { proposal, signature, relay_role: None },
+        HeightMessage::Preview { preview, signature },
         HeightMessage::Vote(signed),
         HeightMessage::Certificate(certificate),
         HeightMessage::CandidateRequest { block_hash },

@@ -338,12 +338,22 @@ impl ChainHead {
     /// slice certificates and the change of `block`. The sum proves every endorsement, though a
     /// single chunk certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
+        self.verify_signatures_with(block, &self.list_chunk_claims(block)?)
+    }
+
+    /// Returns the unverified claims of the chunk certificates of `block`.
+    pub fn list_chunk_claims(&self, block: &Block) -> Result<Vec<AggregateClaim>, BlockError> {
+        block.body.chunks.iter().map(|chunk| self.build_chunk_claim(chunk)).collect()
+    }
+
+    /// Like [`Self::verify_signatures`], but sums only `chunk_claims`. The caller must verify the sum of
+    /// the block's other [chunk claims](Self::list_chunk_claims).
+    pub fn verify_signatures_with(
+        &self,
+        block: &Block,
+        chunk_claims: &[AggregateClaim],
+    ) -> Result<(), BlockError> {
         let body = &block.body;
-        let chunk_claims: Vec<_> = body
-            .chunks
-            .iter()
-            .map(|chunk| self.build_chunk_claim(chunk))
-            .collect::<Result<_, _>>()?;
         // The bytes of the reveal determine the next seed, so it must not be part of the sum.
         let mut claims = Vec::new();
         if let Some(signature) = body.seed_reveal {
@@ -362,7 +372,7 @@ impl ChainHead {
         for certificate in &body.slice_certificates {
             claims.push(self.validate_slice_certificate(certificate)?);
         }
-        if !self.validators().scheme().verify_summed_claims(&chunk_claims, &claims) {
+        if !self.validators().scheme().verify_summed_claims(chunk_claims, &claims) {
             return Err(CertificateError::InvalidSignature.into());
         }
         Ok(())

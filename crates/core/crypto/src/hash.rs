@@ -67,6 +67,7 @@ pub enum HashDomain {
     HistoryRoot = 114,
     PartRoles = 52,
     SegmentRoots = 53,
+    Preview = 54,
     Restart = 120,
     RestartApproval = 121,
     TransactionSignature = 122,

@@ -80,6 +80,8 @@ pub enum Feature {
     InterleavedTurns,
     /// Each candidate of a shard produces once per cycle, and demotion leaves several running ones.
     TurnCycles,
+    /// Voters accept chunk certificates ahead of their proposal.
+    Previews,
     /// The completion of a recovery needs the proofs of its keys too.
     CompletionKeyProofs,
     /// A change of an account's keys permanently revokes its signatures of sequence numbers.
@@ -130,6 +132,7 @@ impl Feature {
             | Self::Holds
             | Self::KeyProofs => ProtocolVersion::V5,
             Self::TurnCycles
+            | Self::Previews
             | Self::KeyGenerations
             | Self::CompletionKeyProofs
             | Self::GuaranteedHolds

@@ -28,9 +28,9 @@ pub use basalt_witness::{
     Manifest, PartLayout, PartRoles, PayloadFormat, PayloadId, Route, WitnessPart, decode_witness,
     encode_witness, initialize_coding_tables,
 };
-pub use consensus::Voter;
 pub use consensus::slowness::SpeedReport;
 pub use consensus::write_ahead::{load_epochs, load_head, read_vote_height, reset_vote_record};
+pub use consensus::{CERTIFICATE_COST_BYTES, Preview, Voter};
 pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use context::interface::{

@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use basalt_protocol::{Job, Lane, TYPICAL_TRANSACTION_BYTES};
+use basalt_protocol::{CERTIFICATE_COST_BYTES, Job, Lane, TYPICAL_TRANSACTION_BYTES};
 
 use crate::Hardware;
 use crate::cpu::SchedulingClass;
+
+/// The shares of `block_verification_time` that a block and a preview take without any certificate.
+const BLOCK_FIXED_SHARE: f64 = 0.12;
+const PREVIEW_FIXED_SHARE: f64 = 0.04;
 
 #[derive(Default)]
 pub(crate) struct Lanes {
@@ -54,9 +58,15 @@ fn find_transaction_nanoseconds(job_name: &str) -> Option<u64> {
     }
 }
 
-fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
+fn compute_cpu_time(job: &Job, hardware: &Hardware, shard_count: u16) -> Duration {
+    // A whole block takes the same time with any number of shards.
+    let compute_certificate_time = |fixed_share: f64| {
+        let share = (job.input_bytes / CERTIFICATE_COST_BYTES) as f64 / f64::from(shard_count);
+        hardware.block_verification_time.mul_f64(fixed_share + (1.0 - BLOCK_FIXED_SHARE) * share)
+    };
     let fixed_microseconds = match job.name {
-        "verify_block" => return hardware.block_verification_time,
+        "verify_block" => return compute_certificate_time(BLOCK_FIXED_SHARE),
+        "verify_preview" => return compute_certificate_time(PREVIEW_FIXED_SHARE),
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" | "build_segment" => 1500,
         "encode_growth" | "validate_witness" | "apply_chunks" => 500,
@@ -87,7 +97,12 @@ impl Lanes {
     }
 
     /// Starts a job whose lane has a free thread.
-    pub fn start_job(&mut self, now: Duration, hardware: &Hardware) -> Option<JobCost> {
+    pub fn start_job(
+        &mut self,
+        now: Duration,
+        hardware: &Hardware,
+        shard_count: u16,
+    ) -> Option<JobCost> {
         let job = self.queues.iter_mut().find_map(|(&lane, queue)| {
             queue.pop_front_if(|_| self.busy_counts.get(&lane) < Some(&get_lane_threads(lane).0))
         })?;
@@ -97,7 +112,11 @@ impl Lanes {
         let cost = JobCost {
             job_id: self.started_count,
             class: get_lane_threads(job.lane).1,
-            cpu_time: if is_expired { Duration::ZERO } else { compute_cpu_time(&job, hardware) },
+            cpu_time: if is_expired {
+                Duration::ZERO
+            } else {
+                compute_cpu_time(&job, hardware, shard_count)
+            },
             lane: job.lane,
         };
         self.started_jobs.insert(cost.job_id, job);

@@ -32,6 +32,8 @@ pub(crate) struct Assembler {
     /// The chunks with a certificate that is verified or being verified.
     covered: BTreeSet<(ShardId, Height)>,
     verified: BTreeMap<ShardId, IncludedChunk>,
+    /// The claims of those of them that no other chunk can replace, until a preview takes them.
+    pub final_claims: Vec<AggregateClaim>,
     job_count: usize,
     /// Set once the endorsement deadline has passed, so that late certificates cannot delay the block.
     pub is_closed: bool,
@@ -94,6 +96,10 @@ impl Assembler {
         self.verified.values().any(|chunk| chunk.header.height < chain.height())
     }
 
+    pub fn count_missing_chunks(&self, chain: &HeightContext) -> usize {
+        usize::from(chain.spec.shard_count()) - self.verified.len()
+    }
+
     pub fn is_verifying(&self) -> bool {
         self.job_count > 0
     }
@@ -132,11 +138,13 @@ impl Assembler {
         invalid_indexes: &[usize],
     ) {
         self.job_count -= 1;
-        for (index, Offer { aggregator, chunk, .. }) in offers.into_iter().enumerate() {
+        for (index, Offer { aggregator, chunk, claim }) in offers.into_iter().enumerate() {
             if invalid_indexes.contains(&index) {
                 self.covered.remove(&(chunk.header.shard, chunk.header.height));
                 context.ban_peer(aggregator, "invalid chunk certificate");
             } else if !self.is_superseded(&context.chain, &chunk) {
+                let (is_preferred, _) = rank_chunk(&context.chain, &chunk);
+                self.final_claims.extend(is_preferred.then_some(claim));
                 self.verified.insert(chunk.header.shard, chunk);
             }
         }

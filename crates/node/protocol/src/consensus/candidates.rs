@@ -6,6 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_kernel::{HeightJob, Retry};
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
+use super::previews::{CERTIFICATE_COST_BYTES, Previews};
 use crate::context::Context;
 use crate::context::job::HeightJobResult;
 use crate::{HeightMessage, HeightStep, Lane};
@@ -35,6 +36,7 @@ pub(crate) struct Candidates {
     fetches: BTreeMap<Hash, Retry>,
     /// For a block with a certificate, a validator that reported it as its lock.
     holders: BTreeMap<Hash, ValidatorId>,
+    pub(super) previews: Previews,
 }
 
 impl Candidates {
@@ -82,17 +84,22 @@ impl Candidates {
     }
 
     pub fn start_verification(&mut self, context: &mut Context) {
+        // The job of a block verifies the previews that have none.
+        if self.blocks.is_empty() {
+            self.previews.start_verification(context);
+        }
         for (block_hash, block) in self.unverified.drain(..) {
             // At the urgent priority, verification delays the prevotes and the machine's relays and
             // collectors. It must only overtake the witnesses of chunks that have missed the block.
             let is_complete =
                 block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count());
             let lane = if is_complete { Lane::Validation } else { Lane::Expedited };
-            let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
+            let input_bytes = self.previews.count_unverified(&block) * CERTIFICATE_COST_BYTES;
+            let job = HeightJob { lane, input_bytes, ..HeightJob::new_urgent("verify_block") };
             self.running.insert(block_hash, context.timers.now());
-            let parent = context.chain.head.clone();
+            let (parent, previews) = (context.chain.head.clone(), self.previews.clone());
             let work = move || {
-                let is_valid = parent.verify_signatures(&block).is_ok();
+                let is_valid = previews.verify_block(&parent, &block);
                 HeightJobResult::BlockVerified { block_hash, is_valid }
             };
             context.outbox.spawn_height_job(job, work);

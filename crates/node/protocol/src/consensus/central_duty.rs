@@ -3,17 +3,15 @@
 //! A proposer or a collector exchanges a message with every validator, in the moments when the cores
 //! validate witnesses. Its driver should then give those messages a core. See `journal/central-duties.md`.
 
+use super::delivery::is_sent_directly;
 use crate::Node;
-
-/// Up to this many validators, those messages cost less than one witness.
-const MAX_SMALL_NETWORK_SIZE: usize = 32;
 
 impl Node {
     /// Returns whether the node is a likely proposer of this or the following height, a collector, or a
     /// relay whose proposal has no prevotes yet.
     pub fn has_central_duty(&self) -> bool {
         let (chain, consensus) = (&self.context.chain, &self.current.consensus);
-        chain.head.validators().validator_count() > MAX_SMALL_NETWORK_SIZE
+        !is_sent_directly(chain)
             && chain.validator_id().is_some_and(|own_id| {
                 self.proposer_monitor.is_likely_proposer(own_id)
                     || consensus.is_collector

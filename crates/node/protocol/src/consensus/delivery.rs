@@ -61,7 +61,7 @@ impl OwnProposal {
             return;
         }
         let validators = context.chain.head.validators();
-        if validators.validator_count() <= MAX_DIRECT_RECIPIENTS {
+        if is_sent_directly(&context.chain) {
             return context.send_urgently(validators.iter_validators(), self.build_message(None));
         }
         let is_repeat = self.retry.attempt_count > 1;
@@ -290,8 +290,13 @@ fn order_recipients(chain: &HeightContext, kind: VoteKind) -> Vec<ValidatorId> {
     validators
 }
 
+/// Returns whether a proposer sends to each validator itself.
+pub(super) fn is_sent_directly(chain: &HeightContext) -> bool {
+    chain.head.validators().validator_count() <= MAX_DIRECT_RECIPIENTS
+}
+
 /// Returns the validators for which this one is a relay, in the order of sending.
-fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
+pub(super) fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
     let groups = chain.head.topology().groups().iter();
     let own_groups = groups.filter(|group| group.contains(&chain.identity().id));
     sort_by_stake(chain, own_groups.flatten().copied())
@@ -299,7 +304,7 @@ fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
 
 /// Returns the primary and the backup relay of each group, among its members that have acknowledged the parent to this
 /// node in time: the fastest, and one drawn by stake, because faulty validators may be the fastest.
-fn choose_relays(
+pub(super) fn choose_relays(
     context: &mut Context,
     acknowledgements: &AcknowledgementPool,
 ) -> [Vec<ValidatorId>; 2] {

@@ -18,7 +18,7 @@
 //!   of faulty ones stay short. That growth carries over to the next height, and decays once it is unused.
 //! - The rounds of proposers that do not answer pings time out together, before the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
-//! - Proposals spread through relays.
+//! - Proposals spread through relays, and most of their chunk certificates precede them.
 //! - The smallest and slowest validators, with at most a sixth of stake together, vote only if a block needs them.
 //!
 //! With 1 s blocks, the first round times out 400 ms after its proposal is due, or 1,300 ms if it
@@ -33,6 +33,7 @@ mod confirmations;
 mod delivery;
 mod malachite;
 mod monitor;
+mod previews;
 mod proposal;
 pub(crate) mod slowness;
 mod standby;
@@ -74,6 +75,7 @@ use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
 use crate::context::height_context::HeightContext;
 use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context};
+pub use previews::{CERTIFICATE_COST_BYTES, Preview};
 pub use voter::Voter;
 
 /// The expected number of validators that pass a round's entry certificate to its proposer.

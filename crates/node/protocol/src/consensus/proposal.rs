@@ -151,6 +151,9 @@ impl Consensus {
             self.voter.record_proposal();
             self.store_record(&context.chain, write_ahead);
         }
+        if self.voter.can_propose() {
+            self.send_preview(context, assembler, acknowledgements);
+        }
         if self.round_state.block_choice.is_some() {
             assembler.start_verification(context);
         }

@@ -66,5 +66,6 @@ pub(crate) enum HeightJobResult {
     AcknowledgementsAggregated(Aggregation),
     CertificatesVerified { offers: Vec<Offer>, invalid_indexes: Vec<usize> },
     BlockVerified { block_hash: Hash, is_valid: bool },
+    PreviewVerified,
     VotesAggregated(Vote, Aggregation),
 }

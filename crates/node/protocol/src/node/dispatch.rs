@@ -315,6 +315,9 @@ impl Node {
             HeightMessage::Proposal { proposal, signature, relay_role } => {
                 current.consensus.handle_proposal(context, from, (proposal, signature), relay_role);
             }
+            HeightMessage::Preview { preview, signature } => {
+                current.consensus.handle_preview(context, from, preview, signature)
+            }
             HeightMessage::ProposalRequest { round } => {
                 if !current.consensus.has_proposal() {
                     self.proposer_monitor.handle_alert(context, from, round);

@@ -66,6 +66,7 @@ impl Node {
                     }
                 }
             }
+            HeightJobResult::PreviewVerified => {}
             HeightJobResult::VotesAggregated(vote, output) => {
                 current.consensus.finish_aggregation(context, vote, output)
             }

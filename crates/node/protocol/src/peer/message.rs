@@ -114,6 +114,8 @@ pub enum HeightMessage {
     /// Voter to block proposer, if no relay has delivered its proposal. Also collector to all
     /// voters, as an alert that the proposer seems to have failed.
     ProposalRequest { round: Round },
+    /// Block proposer to relays, and relay to its group.
+    Preview { preview: Arc<crate::Preview>, signature: Signature },
 }
 
 impl HeightMessage {

@@ -19,6 +19,7 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
         Message::AtHeight(_, message) => match message {
             HeightMessage::WitnessPart { .. }
             | HeightMessage::RelayPart { .. }
+            | HeightMessage::Preview { .. }
             | HeightMessage::Candidate(_) => &[CorruptData, WithholdData],
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],

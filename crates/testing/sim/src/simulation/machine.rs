@@ -262,9 +262,9 @@ impl Simulation {
 
     fn schedule_jobs_and_timer(&mut self, node: PeerId) {
         let (now, conditions) = (self.now, self.machines[node.as_index()].conditions);
-        let hardware = self.scenario.hardware;
+        let (hardware, shard_count) = (self.scenario.hardware, self.scenario.shard_count);
         while let Process { lanes, .. } = self.get_process(node)
-            && let Some(cost) = lanes.start_job(now, &hardware)
+            && let Some(cost) = lanes.start_job(now, &hardware, shard_count)
         {
             let factor = self.rng.random_range(0.5..1.5);
             let disk_latency = match (cost.lane, conditions.consensus_disk_latency) {

@@ -32,6 +32,7 @@ mod overlay;
 mod payments;
 mod planning;
 mod prefetch;
+mod previews;
 mod proposers;
 mod read_barrier;
 mod read_waits;

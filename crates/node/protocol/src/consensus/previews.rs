@@ -1,0 +1,232 @@
+//! Verifies most chunk certificates of a block while its proposer still waits for the last ones.
+//!
+//! A precommit waits for that verification, which on a busy machine outlasts the prevotes. The proposer
+//! therefore sends its certificates ahead, each time that it has half of those that it has not sent.
+//!
+//! A preview only says that some validators have signed some digests. It saves work only if the block has
+//! exactly those claims, and no block is invalid because of it. See `journal/certificate-previews.md`.
+
+use std::sync::{Arc, OnceLock};
+
+use basalt_chain::ChainHead;
+use basalt_kernel::HeightJob;
+use basalt_types::bls::AggregateClaim;
+use basalt_types::encoding::read_bounded_list;
+use basalt_types::{
+    AggregateSignature, Bitmap, Block, Feature, Hash, HashDomain, Height, MAX_SHARD_COUNT, Round,
+    Signature, SigningDomain, ValidatorId,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::delivery::{choose_relays, is_sent_directly, list_group_members};
+use super::{AcknowledgementPool, Assembler, Consensus};
+use crate::context::{Context, job::HeightJobResult};
+use crate::{HeightMessage, Lane};
+
+/// What one chunk certificate adds to the `input_bytes` of a job.
+pub const CERTIFICATE_COST_BYTES: usize = 16_000;
+/// A preview costs each voter as much as three more certificates.
+const MIN_PREVIEW_SIZE: usize = 8;
+/// A voter accepts this many certificates for each shard in all rounds of a height.
+const MAX_CLAIMS_PER_SHARD: usize = 2;
+
+/// Chunk certificates that the proposer of `round` expects to include.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Preview {
+    /// The proposer's round.
+    pub round: Round,
+    /// The signed digests, each with its signers by validator id.
+    #[borsh(deserialize_with = "read_bounded_list::<MAX_SHARD_COUNT, _, _>")]
+    pub certificates: Vec<(Hash, AggregateSignature)>,
+}
+
+impl Preview {
+    /// Returns the digest that the proposer signs with its network key.
+    pub fn compute_digest(&self, domain: &SigningDomain, height: Height) -> Hash {
+        Hash::from_value(HashDomain::Preview, &(domain, height, self))
+    }
+}
+
+/// The claims of one preview, whose signers are sorted.
+struct Batch {
+    claims: Vec<AggregateClaim>,
+    /// Whether the sum of the signatures is valid. The first job that needs it computes it.
+    is_valid: OnceLock<bool>,
+}
+
+impl Batch {
+    fn verify_sum(&self, head: &ChainHead) -> bool {
+        *self
+            .is_valid
+            .get_or_init(|| head.validators().scheme().verify_summed_claims(&self.claims, &[]))
+    }
+
+    /// Removes this batch from `claims` and returns true, if they include all of it.
+    fn remove_from(&self, claims: &mut Vec<AggregateClaim>) -> bool {
+        let is_in_batch =
+            |claim: &AggregateClaim| self.claims.iter().any(|own| is_same(own, claim));
+        // The digests of a block differ, so a batch that repeats a claim has too few matches.
+        let is_included =
+            claims.iter().filter(|claim| is_in_batch(claim)).count() == self.claims.len();
+        claims.retain(|claim| !(is_included && is_in_batch(claim)));
+        is_included
+    }
+}
+
+fn is_same(sorted: &AggregateClaim, claim: &AggregateClaim) -> bool {
+    (sorted.digest, sorted.signature) == (claim.digest, claim.signature) && {
+        let mut signers = claim.signers.clone();
+        signers.sort_unstable();
+        signers == sorted.signers
+    }
+}
+
+/// The previews that this node has accepted at the current height.
+#[derive(Clone, Default)]
+pub(super) struct Previews {
+    batches: Vec<(Signature, Arc<Batch>)>,
+    /// The batches before this index have a job.
+    started_count: usize,
+}
+
+impl Previews {
+    pub fn start_verification(&mut self, context: &mut Context) {
+        for (_, batch) in &self.batches[self.started_count..] {
+            let (batch, head) = (batch.clone(), context.chain.head.clone());
+            let input_bytes = batch.claims.len() * CERTIFICATE_COST_BYTES;
+            let job = HeightJob {
+                lane: Lane::Validation,
+                input_bytes,
+                ..HeightJob::new_urgent("verify_preview")
+            };
+            context.outbox.spawn_height_job(job, move || {
+                batch.verify_sum(&head);
+                HeightJobResult::PreviewVerified
+            });
+        }
+        self.started_count = self.batches.len();
+    }
+
+    /// Returns about how many certificates of `block` still need a verification.
+    pub fn count_unverified(&self, block: &Block) -> usize {
+        let verified = self.batches.iter().filter(|(_, batch)| batch.is_valid.get() == Some(&true));
+        block.body.chunks.len().saturating_sub(verified.map(|(_, batch)| batch.claims.len()).sum())
+    }
+
+    /// Returns whether [`ChainHead::verify_signatures`] accepts `block`. A sum is valid if its terms are.
+    pub fn verify_block(&self, parent: &ChainHead, block: &Block) -> bool {
+        let Ok(mut claims) = parent.list_chunk_claims(block) else { return false };
+        let batches = self.batches.iter().map(|(_, batch)| batch);
+        let included = Vec::from_iter(batches.filter(|batch| batch.remove_from(&mut claims)));
+        let is_valid = parent.verify_signatures_with(block, &claims).is_ok()
+            && included.iter().all(|batch| batch.verify_sum(parent));
+        // The errors of two invalid terms may cancel.
+        is_valid || (!included.is_empty() && parent.verify_signatures(block).is_ok())
+    }
+}
+
+impl Consensus {
+    /// Sends the certificates that this proposer has not sent, if they outnumber the missing ones.
+    pub(super) fn send_preview(
+        &mut self,
+        context: &mut Context,
+        assembler: &mut Assembler,
+        acknowledgements: &AcknowledgementPool,
+    ) {
+        let head = context.chain.head.clone();
+        let min_count = MIN_PREVIEW_SIZE.max(assembler.count_missing_chunks(&context.chain));
+        if !head.duties().rules().has(Feature::Previews) || assembler.final_claims.len() < min_count
+        {
+            return;
+        }
+        let certificates = assembler.final_claims.drain(..).map(|claim| {
+            let indexes = claim.signers.iter().map(|id| id.as_index());
+            let signers = Bitmap::from_indexes(head.validators().validator_count(), indexes);
+            (claim.digest, AggregateSignature { signers, signature: claim.signature })
+        });
+        let preview =
+            Arc::new(Preview { round: self.round(), certificates: certificates.collect() });
+        let digest = preview.compute_digest(head.spec().signing_domain(), context.chain.height());
+        let signature = context.chain.identity().network_key.sign(&digest);
+        let recipients = if is_sent_directly(&context.chain) {
+            head.validators().iter_validators().collect()
+        } else {
+            let [primaries, _] = choose_relays(context, acknowledgements);
+            primaries
+        };
+        context.send_at_height(recipients, HeightMessage::Preview { preview, signature });
+    }
+
+    pub fn handle_preview(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        preview: Arc<Preview>,
+        signature: Signature,
+    ) {
+        let (head, proposer) = (context.chain.head.clone(), self.round_state.proposer);
+        let (batches, size) = (&mut self.candidates.previews.batches, preview.certificates.len());
+        let accepted_count: usize = batches.iter().map(|(_, batch)| batch.claims.len()).sum();
+        if preview.round != self.voter.round()
+            || self.round_state.proposal.is_some()
+            || !head.duties().rules().has(Feature::Previews)
+            || size < MIN_PREVIEW_SIZE
+            || accepted_count + size > MAX_CLAIMS_PER_SHARD * usize::from(head.spec().shard_count())
+            || batches.iter().any(|(accepted, _)| *accepted == signature)
+        {
+            return;
+        }
+        let digest = preview.compute_digest(head.spec().signing_domain(), context.chain.height());
+        let is_signed =
+            head.validators().get_validator(proposer).network_key.verify(&digest, &signature);
+        let claims = (preview.certificates.iter()).map(|(digest, aggregate)| {
+            head.validators().build_digest_claim(*digest, aggregate).ok()
+        });
+        // An honest relay forwards only what it has accepted.
+        let Some(claims) = is_signed.then(|| claims.collect()).flatten() else {
+            return context.ban_peer(from, "preview with an invalid signature or signer");
+        };
+        batches.push((signature, Arc::new(Batch { claims, is_valid: OnceLock::new() })));
+        if from == proposer && !is_sent_directly(&context.chain) {
+            let message = HeightMessage::Preview { preview, signature };
+            context.send_urgently(list_group_members(&context.chain), message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_types::BlsSignature;
+
+    use super::*;
+
+    fn build_claim(digest: u8, signers: &[u16], signature: u8) -> AggregateClaim {
+        let signers = signers.iter().copied().map(ValidatorId).collect();
+        AggregateClaim {
+            digest: Hash([digest; 32]),
+            signers,
+            signature: BlsSignature([signature; 48]),
+        }
+    }
+
+    #[test]
+    fn batch_replaces_claims_only_if_the_block_has_all_of_them() {
+        for (second, expected_count) in [
+            (build_claim(2, &[3, 4], 2), 1),
+            (build_claim(9, &[3, 4], 2), 3),
+            (build_claim(2, &[3], 2), 3),
+            (build_claim(2, &[3, 4], 9), 3),
+            (build_claim(1, &[1, 2], 1), 3),
+        ] {
+            let claims = vec![build_claim(1, &[1, 2], 1), second];
+            let batch = Batch { claims, is_valid: OnceLock::new() };
+            let mut claims = vec![
+                build_claim(1, &[2, 1], 1),
+                build_claim(2, &[3, 4], 2),
+                build_claim(3, &[5], 3),
+            ];
+            assert_eq!(batch.remove_from(&mut claims), expected_count == 1);
+            assert_eq!(claims.len(), expected_count, "{:?}", batch.claims);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Voters verify chunk certificates ahead of their proposal, and accept the same blocks as without that.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::{Scenario, Simulation, Violation, derive_network_key};
+use basalt_types::{BlsSignature, PeerId, Round, ShardId};
+
+use crate::support::*;
+
+const SHARD_COUNT: u16 = 17;
+const VERIFICATION_TIME: Duration = Duration::from_millis(400);
+
+/// Returns a network in which every validator has the latest block.
+fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), validator_count, SHARD_COUNT);
+    scenario.workload.requests_per_second = 0;
+    scenario.hardware.block_verification_time = VERIFICATION_TIME;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 5)?;
+    simulation.run_for(SECOND / 5)?;
+    Ok(simulation)
+}
+
+/// Returns whether `message` is a certificate of the last shard. Without it, a proposer waits until its deadline.
+fn is_last_certificate(message: &Message) -> bool {
+    matches!(message, Message::AtHeight(_, HeightMessage::CertifiedChunk(chunk))
+        if chunk.header.shard == ShardId(SHARD_COUNT - 1))
+}
+
+#[test]
+fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult {
+    // The smaller network has no relays.
+    for validator_count in [32, 64] {
+        let measure_latency = |has_previews: bool| -> Result<Duration, Violation> {
+            let mut simulation = start_network(validator_count)?;
+            simulation.set_interceptor(build_filter(move |_, _, message| {
+                let is_preview =
+                    matches!(message, Message::AtHeight(_, HeightMessage::Preview { .. }));
+                (!is_last_certificate(message) && (has_previews || !is_preview))
+                    .then_some(Duration::ZERO)
+            }));
+            let start = simulation.get_height_start(PeerId(0)).unwrap();
+            Ok(finalize_blocks(&mut simulation, 1)?[0].finalized_at - start)
+        };
+        let [with, without] = [measure_latency(true)?, measure_latency(false)?];
+        assert!(with + VERIFICATION_TIME / 4 < without, "{validator_count}: {with:?}, {without:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn only_the_signatures_in_the_block_decide_whether_it_is_valid() -> TestResult {
+    const FORGED: BlsSignature = BlsSignature([0; 48]);
+    for (forges_preview, forges_block) in [(true, false), (false, true), (true, true)] {
+        let mut simulation = start_network(32)?;
+        let head = simulation.head().clone();
+        let (height, proposer) = (head.height().next(), head.duties().get_proposer(Round(0)));
+        let (key, domain) = (derive_network_key(proposer), *head.spec().signing_domain());
+        let mut target = None;
+        simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+            let mut message = message.clone();
+            match &mut message {
+                Message::AtHeight(at, _) if *at != height || from != proposer.into() => {}
+                Message::AtHeight(_, HeightMessage::Preview { preview, signature }) => {
+                    let first = &mut Arc::make_mut(preview).certificates[0].1.signature;
+                    if *target.get_or_insert(*first) == *first && forges_preview {
+                        *first = FORGED;
+                        *signature = key.sign(&preview.compute_digest(&domain, height));
+                    }
+                }
+                Message::AtHeight(_, HeightMessage::Proposal { proposal, signature, .. })
+                    if proposal.round == Round(0) =>
+                {
+                    let block = Arc::make_mut(&mut Arc::make_mut(proposal).block);
+                    let mut signatures =
+                        block.body.chunks.iter_mut().map(|chunk| &mut chunk.endorsements.signature);
+                    let previewed = signatures.find(|signature| Some(**signature) == target);
+                    let previewed = previewed.expect("the block has the previewed certificate");
+                    if forges_block {
+                        *previewed = FORGED;
+                        block.header.body_hash = block.body.compute_hash();
+                        *signature = key.sign(&proposal.compute_digest(&domain));
+                    }
+                }
+                _ => {}
+            }
+            Vec::from_iter((!is_last_certificate(&message)).then_some((Duration::ZERO, message)))
+        })));
+        let finalized = &finalize_blocks(&mut simulation, 1)?[0].finalized;
+        assert_eq!(
+            finalized.commit.round > Round(0),
+            forges_block,
+            "forges_preview {forges_preview}"
+        );
+    }
+    Ok(())
+}
