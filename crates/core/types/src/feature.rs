@@ -82,6 +82,8 @@ pub enum Feature {
     TurnCycles,
     /// Voters accept chunk certificates ahead of their proposal.
     Previews,
+    /// In a large network, relays in each region share the work of a collector.
+    VoteRelays,
     /// The completion of a recovery needs the proofs of its keys too.
     CompletionKeyProofs,
     /// A change of an account's keys permanently revokes its signatures of sequence numbers.
@@ -133,6 +135,7 @@ impl Feature {
             | Self::KeyProofs => ProtocolVersion::V5,
             Self::TurnCycles
             | Self::Previews
+            | Self::VoteRelays
             | Self::KeyGenerations
             | Self::CompletionKeyProofs
             | Self::GuaranteedHolds

@@ -19,7 +19,9 @@ impl Attacker {
                 (proposal, signature, relay_role)
             }
             HeightMessage::Proposal { .. }
+            | HeightMessage::Preview { .. }
             | HeightMessage::Vote(_)
+            | HeightMessage::VoteBatch { .. }
             | HeightMessage::Certificate(_)
                 if self.performs(Attack::WithheldVotes) =>
             {

@@ -68,4 +68,5 @@ pub(crate) enum HeightJobResult {
     BlockVerified { block_hash: Hash, is_valid: bool },
     PreviewVerified,
     VotesAggregated(Vote, Aggregation),
+    RelayedVotesAggregated(Vote, Aggregation),
 }

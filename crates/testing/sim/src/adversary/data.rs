@@ -23,6 +23,7 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             | HeightMessage::Candidate(_) => &[CorruptData, WithholdData],
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],
+            HeightMessage::VoteBatch { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Acknowledgement { .. } => &[InvalidShares, FalseSnapshotOffers],
             HeightMessage::CertifiedChunk(_) => {
                 &[ShortCertificate, ForgedCertificate, SelectiveCollector]

@@ -50,3 +50,4 @@ mod shard_recovery;
 mod stalls;
 mod support;
 mod turns;
+mod vote_relays;
