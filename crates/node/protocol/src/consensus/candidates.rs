@@ -36,7 +36,7 @@ pub(crate) struct Candidates {
     fetches: BTreeMap<Hash, Retry>,
     /// For a block with a certificate, a validator that reported it as its lock.
     holders: BTreeMap<Hash, ValidatorId>,
-    pub(super) previews: Previews,
+    pub previews: Previews,
 }
 
 impl Candidates {
@@ -84,7 +84,6 @@ impl Candidates {
     }
 
     pub fn start_verification(&mut self, context: &mut Context) {
-        // The job of a block verifies the previews that have none.
         if self.blocks.is_empty() {
             self.previews.start_verification(context);
         }
@@ -94,12 +93,14 @@ impl Candidates {
             let is_complete =
                 block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count());
             let lane = if is_complete { Lane::Validation } else { Lane::Expedited };
-            let input_bytes = self.previews.count_unverified(&block) * CERTIFICATE_COST_BYTES;
+            let input_bytes =
+                self.previews.valid_batches.count_unverified(&block) * CERTIFICATE_COST_BYTES;
             let job = HeightJob { lane, input_bytes, ..HeightJob::new_urgent("verify_block") };
             self.running.insert(block_hash, context.timers.now());
-            let (parent, previews) = (context.chain.head.clone(), self.previews.clone());
+            let (parent, valid_batches) =
+                (context.chain.head.clone(), self.previews.valid_batches.clone());
             let work = move || {
-                let is_valid = previews.verify_block(&parent, &block);
+                let is_valid = valid_batches.verify_block(&parent, &block);
                 HeightJobResult::BlockVerified { block_hash, is_valid }
             };
             context.outbox.spawn_height_job(job, work);

@@ -63,6 +63,7 @@ pub(crate) use self::{
     assembler::{Assembler, Offer},
     confirmations::ConfirmationPool,
     monitor::{ProposerMonitor, can_spare_reveal},
+    previews::Batch,
     timeout::LateRounds,
 };
 use self::{

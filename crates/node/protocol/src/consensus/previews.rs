@@ -6,7 +6,7 @@
 //! A preview only says that some validators have signed some digests. It saves work only if the block has
 //! exactly those claims, and no block is invalid because of it. See `journal/certificate-previews.md`.
 
-use std::sync::{Arc, OnceLock};
+use std::{collections::VecDeque, sync::Arc};
 
 use basalt_chain::ChainHead;
 use basalt_kernel::HeightJob;
@@ -27,6 +27,8 @@ use crate::{HeightMessage, Lane};
 pub const CERTIFICATE_COST_BYTES: usize = 16_000;
 /// A preview costs each voter as much as three more certificates.
 const MIN_PREVIEW_SIZE: usize = 8;
+/// Bounds the work that is wasted if the proposal arrives during a job.
+const MAX_BATCH_SIZE: usize = 18;
 /// A voter accepts this many certificates for each shard in all rounds of a height.
 const MAX_CLAIMS_PER_SHARD: usize = 2;
 
@@ -47,29 +49,17 @@ impl Preview {
     }
 }
 
-/// The claims of one preview, whose signers are sorted.
-struct Batch {
-    claims: Vec<AggregateClaim>,
-    /// Whether the sum of the signatures is valid. The first job that needs it computes it.
-    is_valid: OnceLock<bool>,
-}
+/// Claims whose signatures are verified as one sum. Their signers are sorted.
+pub(crate) struct Batch(Vec<AggregateClaim>);
 
 impl Batch {
-    fn verify_sum(&self, head: &ChainHead) -> bool {
-        *self
-            .is_valid
-            .get_or_init(|| head.validators().scheme().verify_summed_claims(&self.claims, &[]))
-    }
-
-    /// Removes this batch from `claims` and returns true, if they include all of it.
-    fn remove_from(&self, claims: &mut Vec<AggregateClaim>) -> bool {
-        let is_in_batch =
-            |claim: &AggregateClaim| self.claims.iter().any(|own| is_same(own, claim));
+    /// Removes this batch from `claims`, if they include all of it.
+    fn remove_from(&self, claims: &mut Vec<AggregateClaim>) {
+        let is_in_batch = |claim: &AggregateClaim| self.0.iter().any(|own| is_same(own, claim));
         // The digests of a block differ, so a batch that repeats a claim has too few matches.
-        let is_included =
-            claims.iter().filter(|claim| is_in_batch(claim)).count() == self.claims.len();
-        claims.retain(|claim| !(is_included && is_in_batch(claim)));
-        is_included
+        if claims.iter().filter(|claim| is_in_batch(claim)).count() == self.0.len() {
+            claims.retain(|claim| !is_in_batch(claim));
+        }
     }
 }
 
@@ -81,47 +71,58 @@ fn is_same(sorted: &AggregateClaim, claim: &AggregateClaim) -> bool {
     }
 }
 
-/// The previews that this node has accepted at the current height.
+/// Batches whose sums are valid.
 #[derive(Clone, Default)]
-pub(super) struct Previews {
-    batches: Vec<(Signature, Arc<Batch>)>,
-    /// The batches before this index have a job.
-    started_count: usize,
+pub(super) struct ValidBatches(Vec<Arc<Batch>>);
+
+impl ValidBatches {
+    /// Returns about how many certificates of `block` still need a verification.
+    pub fn count_unverified(&self, block: &Block) -> usize {
+        block.body.chunks.len().saturating_sub(self.0.iter().map(|batch| batch.0.len()).sum())
+    }
+
+    /// Returns whether [`ChainHead::verify_signatures`] accepts `block`. Subtracting a valid sum from
+    /// another sum does not change whether that is valid.
+    pub fn verify_block(&self, parent: &ChainHead, block: &Block) -> bool {
+        parent.list_chunk_claims(block).is_ok_and(|mut claims| {
+            self.0.iter().for_each(|batch| batch.remove_from(&mut claims));
+            parent.verify_signatures_with(block, &claims).is_ok()
+        })
+    }
+}
+
+/// The previews that this node has accepted at the current height.
+#[derive(Default)]
+pub(crate) struct Previews {
+    signatures: Vec<Signature>,
+    claim_count: usize,
+    unverified: VecDeque<Batch>,
+    is_verifying: bool,
+    pub(super) valid_batches: ValidBatches,
 }
 
 impl Previews {
-    pub fn start_verification(&mut self, context: &mut Context) {
-        for (_, batch) in &self.batches[self.started_count..] {
-            let (batch, head) = (batch.clone(), context.chain.head.clone());
-            let input_bytes = batch.claims.len() * CERTIFICATE_COST_BYTES;
-            let job = HeightJob {
-                lane: Lane::Validation,
-                input_bytes,
-                ..HeightJob::new_urgent("verify_preview")
-            };
-            context.outbox.spawn_height_job(job, move || {
-                batch.verify_sum(&head);
-                HeightJobResult::PreviewVerified
-            });
-        }
-        self.started_count = self.batches.len();
+    /// Verifies one batch at a time, with idle CPU time. At a higher priority it would delay the
+    /// last witnesses and the proposal. The job of the block does not wait for it.
+    pub(super) fn start_verification(&mut self, context: &mut Context) {
+        let Some(batch) = self.unverified.pop_front_if(|_| !self.is_verifying) else { return };
+        self.is_verifying = true;
+        let (validators, input_bytes) =
+            (context.chain.head.validators().clone(), batch.0.len() * CERTIFICATE_COST_BYTES);
+        let job = HeightJob {
+            lane: Lane::Background,
+            input_bytes,
+            ..HeightJob::new_urgent("verify_preview")
+        };
+        context.outbox.spawn_height_job(job, move || {
+            let is_valid = validators.scheme().verify_summed_claims(&batch.0, &[]);
+            HeightJobResult::PreviewVerified(is_valid.then_some(batch))
+        });
     }
 
-    /// Returns about how many certificates of `block` still need a verification.
-    pub fn count_unverified(&self, block: &Block) -> usize {
-        let verified = self.batches.iter().filter(|(_, batch)| batch.is_valid.get() == Some(&true));
-        block.body.chunks.len().saturating_sub(verified.map(|(_, batch)| batch.claims.len()).sum())
-    }
-
-    /// Returns whether [`ChainHead::verify_signatures`] accepts `block`. A sum is valid if its terms are.
-    pub fn verify_block(&self, parent: &ChainHead, block: &Block) -> bool {
-        let Ok(mut claims) = parent.list_chunk_claims(block) else { return false };
-        let batches = self.batches.iter().map(|(_, batch)| batch);
-        let included = Vec::from_iter(batches.filter(|batch| batch.remove_from(&mut claims)));
-        let is_valid = parent.verify_signatures_with(block, &claims).is_ok()
-            && included.iter().all(|batch| batch.verify_sum(parent));
-        // The errors of two invalid terms may cancel.
-        is_valid || (!included.is_empty() && parent.verify_signatures(block).is_ok())
+    pub fn finish_verification(&mut self, valid_batch: Option<Batch>) {
+        self.is_verifying = false;
+        self.valid_batches.0.extend(valid_batch.map(Arc::new));
     }
 }
 
@@ -165,14 +166,14 @@ impl Consensus {
         signature: Signature,
     ) {
         let (head, proposer) = (context.chain.head.clone(), self.round_state.proposer);
-        let (batches, size) = (&mut self.candidates.previews.batches, preview.certificates.len());
-        let accepted_count: usize = batches.iter().map(|(_, batch)| batch.claims.len()).sum();
+        let (previews, size) = (&mut self.candidates.previews, preview.certificates.len());
         if preview.round != self.voter.round()
             || self.round_state.proposal.is_some()
             || !head.duties().rules().has(Feature::Previews)
             || size < MIN_PREVIEW_SIZE
-            || accepted_count + size > MAX_CLAIMS_PER_SHARD * usize::from(head.spec().shard_count())
-            || batches.iter().any(|(accepted, _)| *accepted == signature)
+            || previews.claim_count + size
+                > MAX_CLAIMS_PER_SHARD * usize::from(head.spec().shard_count())
+            || previews.signatures.contains(&signature)
         {
             return;
         }
@@ -183,10 +184,13 @@ impl Consensus {
             head.validators().build_digest_claim(*digest, aggregate).ok()
         });
         // An honest relay forwards only what it has accepted.
-        let Some(claims) = is_signed.then(|| claims.collect()).flatten() else {
+        let Some(claims) = is_signed.then(|| claims.collect::<Option<Vec<_>>>()).flatten() else {
             return context.ban_peer(from, "preview with an invalid signature or signer");
         };
-        batches.push((signature, Arc::new(Batch { claims, is_valid: OnceLock::new() })));
+        previews.signatures.push(signature);
+        previews.claim_count += size;
+        let batch_size = size.div_ceil(size.div_ceil(MAX_BATCH_SIZE));
+        previews.unverified.extend(claims.chunks(batch_size).map(|claims| Batch(claims.to_vec())));
         if from == proposer && !is_sent_directly(&context.chain) {
             let message = HeightMessage::Preview { preview, signature };
             context.send_urgently(list_group_members(&context.chain), message);
@@ -218,15 +222,14 @@ mod tests {
             (build_claim(2, &[3, 4], 9), 3),
             (build_claim(1, &[1, 2], 1), 3),
         ] {
-            let claims = vec![build_claim(1, &[1, 2], 1), second];
-            let batch = Batch { claims, is_valid: OnceLock::new() };
+            let batch = Batch(vec![build_claim(1, &[1, 2], 1), second]);
             let mut claims = vec![
                 build_claim(1, &[2, 1], 1),
                 build_claim(2, &[3, 4], 2),
                 build_claim(3, &[5], 3),
             ];
-            assert_eq!(batch.remove_from(&mut claims), expected_count == 1);
-            assert_eq!(claims.len(), expected_count, "{:?}", batch.claims);
+            batch.remove_from(&mut claims);
+            assert_eq!(claims.len(), expected_count, "{:?}", batch.0);
         }
     }
 }

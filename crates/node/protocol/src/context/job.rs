@@ -64,9 +64,16 @@ impl From<(Height, HeightJobResult)> for JobResult {
 #[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
 pub(crate) enum HeightJobResult {
     AcknowledgementsAggregated(Aggregation),
-    CertificatesVerified { offers: Vec<Offer>, invalid_indexes: Vec<usize> },
-    BlockVerified { block_hash: Hash, is_valid: bool },
-    PreviewVerified,
+    CertificatesVerified {
+        offers: Vec<Offer>,
+        invalid_indexes: Vec<usize>,
+    },
+    BlockVerified {
+        block_hash: Hash,
+        is_valid: bool,
+    },
+    /// With the batch, if it is valid.
+    PreviewVerified(Option<crate::consensus::Batch>),
     VotesAggregated(Vote, Aggregation),
     RelayedVotesAggregated(Vote, Aggregation),
 }

@@ -66,7 +66,9 @@ impl Node {
                     }
                 }
             }
-            HeightJobResult::PreviewVerified => {}
+            HeightJobResult::PreviewVerified(batch) => {
+                current.consensus.candidates.previews.finish_verification(batch)
+            }
             HeightJobResult::VotesAggregated(vote, output) => {
                 current.consensus.finish_aggregation(context, vote, output)
             }
