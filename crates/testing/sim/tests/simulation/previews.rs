@@ -22,10 +22,10 @@ fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-/// Returns whether `message` is a certificate of the last shard. Without it, a proposer waits until its deadline.
-fn is_last_certificate(message: &Message) -> bool {
-    matches!(message, Message::AtHeight(_, HeightMessage::CertifiedChunk(chunk))
-        if chunk.header.shard == ShardId(SHARD_COUNT - 1))
+/// Returns whether `message` is an endorsement of the last shard. Without those, a proposer waits until its deadline.
+fn is_last_endorsement(message: &Message) -> bool {
+    matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { shard, .. })
+        if *shard == ShardId(SHARD_COUNT - 1))
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult 
             simulation.set_interceptor(build_filter(move |_, _, message| {
                 let is_preview =
                     matches!(message, Message::AtHeight(_, HeightMessage::Preview { .. }));
-                (!is_last_certificate(message) && (has_previews || !is_preview))
+                (!is_last_endorsement(message) && (has_previews || !is_preview))
                     .then_some(Duration::ZERO)
             }));
             let start = simulation.get_height_start(PeerId(0)).unwrap();
@@ -85,7 +85,7 @@ fn only_the_signatures_in_the_block_decide_whether_it_is_valid() -> TestResult {
                 }
                 _ => {}
             }
-            Vec::from_iter((!is_last_certificate(&message)).then_some((Duration::ZERO, message)))
+            Vec::from_iter((!is_last_endorsement(&message)).then_some((Duration::ZERO, message)))
         })));
         let finalized = &finalize_blocks(&mut simulation, 1)?[0].finalized;
         assert_eq!(
