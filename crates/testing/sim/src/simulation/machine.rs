@@ -448,7 +448,9 @@ impl Simulation {
             Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
             Event::PayloadSent { format, byte_count } => {
                 let name = match format {
-                    PayloadFormat::Witness => "payload_bytes.witness",
+                    PayloadFormat::Witness | PayloadFormat::EarlyWitness(_) => {
+                        "payload_bytes.witness"
+                    }
                     PayloadFormat::Segment(_) => "payload_bytes.segment",
                     PayloadFormat::Delta(_) => "payload_bytes.delta",
                 };
