@@ -264,7 +264,7 @@ fn the_bound_counts_segment_proofs_which_fit_the_slack_of_every_default_limit() 
 fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     let config = TestConfig { currency_count: 32, ..TestConfig::default() };
     let key = derive_account_key(AccountId(0)).get_public_key();
-    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 48))));
+    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 49))));
     // Evenly spaced recipients share the fewest proof hashes.
     let (credit_count, spacing) = (7167 + 7168 / 2, 16);
     let accounts = (0..credit_count * spacing)
