@@ -75,6 +75,8 @@ pub struct Output {
 pub struct PendingTransfers {
     entries: BTreeMap<Sequence, Box<Entry>>,
     queue: BTreeSet<(Duration, Sequence)>,
+    /// The entries with an open attempt. Under overload most have none, and no block may cost a scan of those.
+    submitted: BTreeSet<Sequence>,
     next_sequence: Sequence,
     output: Output,
 }
@@ -124,6 +126,7 @@ impl PendingTransfers {
             (entry.due_at, entry.is_accepted) = (None, false);
             entry.attempt_count += 1;
             entry.open_attempt_count += 1;
+            self.submitted.insert(sequence);
             (sequence, entry.transfer.clone())
         };
         due.map(start_attempt).unzip()
@@ -134,22 +137,37 @@ impl PendingTransfers {
         &self,
         first_sequence: Sequence,
     ) -> impl Iterator<Item = (Sequence, TransactionId)> {
-        let entries = self.entries.range(first_sequence..);
-        let submitted = entries.filter(|(_, entry)| entry.open_attempt_count > 0);
-        submitted.map(|(&sequence, entry)| (sequence, entry.transfer.id))
+        self.iter_submitted_entries(first_sequence)
+            .map(|(sequence, entry)| (sequence, entry.transfer.id))
+    }
+
+    fn iter_submitted_entries(
+        &self,
+        first_sequence: Sequence,
+    ) -> impl Iterator<Item = (Sequence, &Entry)> {
+        let sequences = self.submitted.range(first_sequence..);
+        sequences.map(|&sequence| (sequence, &*self.entries[&sequence]))
+    }
+
+    /// Closes an attempt if `disposition` says that it had no effect. Returns the entry, if it is pending.
+    fn end_attempt(&mut self, sequence: Sequence, disposition: Disposition) -> Option<&mut Entry> {
+        let entry = self.entries.get_mut(&sequence)?;
+        entry.open_attempt_count -= u32::from(disposition == Disposition::NotAccepted);
+        if entry.open_attempt_count == 0 {
+            self.submitted.remove(&sequence);
+        }
+        Some(entry)
     }
 
     /// Handles an attempt that got no response.
     pub fn handle_failure(&mut self, now: Duration, sequence: Sequence, disposition: Disposition) {
-        let Some(entry) = self.entries.get_mut(&sequence) else { return };
-        entry.open_attempt_count -= u32::from(disposition == Disposition::NotAccepted);
+        self.end_attempt(sequence, disposition);
         self.schedule_retry(now, sequence, DEFAULT_RETRY_DELAY, true);
     }
 
     /// Handles an attempt that a node refused.
     pub fn handle_refusal(&mut self, now: Duration, sequence: Sequence, problem: &Problem) {
-        let Some(entry) = self.entries.get_mut(&sequence) else { return };
-        entry.open_attempt_count -= u32::from(problem.disposition == Disposition::NotAccepted);
+        let Some(entry) = self.end_attempt(sequence, problem.disposition) else { return };
         if problem.retryable {
             entry.refusal_count += 1;
             self.output.refusal_count += 1;
@@ -205,12 +223,14 @@ impl PendingTransfers {
 
     /// Call it after the statuses of `height`. Ends the expired transfers that no node accepted.
     pub fn handle_height(&mut self, height: Height) {
-        let debits = self.entries.values().filter_map(|entry| entry.debit);
+        let debits = self.iter_submitted_entries(0).filter_map(|(_, entry)| entry.debit);
         let ages = debits.map(|debit| height.count_blocks_since(debit.height));
         self.output.max_debit_age = ages.fold(self.output.max_debit_age, u64::max);
-        for sequence in self.find_sequences(|entry| {
-            entry.open_attempt_count == 0 && entry.transfer.id.expiry_height <= height
-        }) {
+        // The signer's expiry heights never decrease.
+        let expired =
+            self.entries.iter().take_while(|(_, entry)| entry.transfer.id.expiry_height <= height);
+        let unsent = expired.filter(|(_, entry)| entry.open_attempt_count == 0);
+        for sequence in Vec::from_iter(unsent.map(|(&sequence, _)| sequence)) {
             self.finish_transfer(sequence, None);
         }
     }
@@ -218,25 +238,21 @@ impl PendingTransfers {
     /// Makes the accepted transfers due that have not executed, because a failed node may not have
     /// forwarded them. It has forwarded those that it held for the whole `RESEND_DELAY`.
     pub fn handle_failover(&mut self, now: Duration) {
-        for sequence in self.find_sequences(|entry| {
+        let unforwarded = self.iter_submitted_entries(0).filter(|(_, entry)| {
             entry.is_accepted
                 && entry.failover_count < MAX_FAILOVERS
                 && entry.open_attempt_count <= 1 + entry.failover_count
-        }) {
+        });
+        for sequence in Vec::from_iter(unforwarded.map(|(sequence, _)| sequence)) {
             self.schedule_retry(now, sequence, RESEND_DELAY, true);
         }
     }
 
     /// Ends every transfer as unfinished.
     pub fn abandon_transfers(&mut self) {
-        for sequence in self.find_sequences(|_| true) {
+        for sequence in Vec::from_iter(self.entries.keys().copied()) {
             self.finish_transfer(sequence, None);
         }
-    }
-
-    fn find_sequences(&self, predicate: impl Fn(&Entry) -> bool) -> Vec<Sequence> {
-        let matches = self.entries.iter().filter(|(_, entry)| predicate(entry));
-        matches.map(|(&sequence, _)| sequence).collect()
     }
 
     fn schedule_retry(
@@ -272,6 +288,7 @@ impl PendingTransfers {
     /// Outputs `progress`, or the last known progress, as the transfer's result.
     fn finish_transfer(&mut self, sequence: Sequence, progress: Option<Progress>) {
         self.set_due_time(sequence, None);
+        self.submitted.remove(&sequence);
         let entry = self.entries.remove(&sequence).expect("the caller found the entry");
         self.output.results.push(TransferResult {
             transfer: entry.transfer.scheduled,
