@@ -32,10 +32,14 @@ impl<Q: Copy + Default + Ord + AddAssign + SubAssign + std::iter::Sum> Usage<Q> 
         *self.by_origin.entry(origin).or_default() -= amount;
     }
 
+    pub fn get_amount(&self, origin: Origin) -> Q {
+        self.by_origin.get(&origin).copied().unwrap_or_default()
+    }
+
     /// Returns the total, with no origin counted above `origin`. A faulty replica's flood therefore
     /// cannot exclude the other origins.
     pub fn count_competing(&self, origin: Origin) -> Q {
-        let own_amount = self.by_origin.get(&origin).copied().unwrap_or_default();
+        let own_amount = self.get_amount(origin);
         self.by_origin.values().map(|&amount| amount.min(own_amount)).sum()
     }
 }
@@ -100,7 +104,7 @@ impl SenderBacklog {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DestinationBacklog {
     /// The credits of the entries, before equal ones are summed.
-    credits: Usage<CreditCount>,
+    pub credits: Usage<CreditCount>,
     /// The number of distinct ones.
     pub credit_count: CreditCount,
     /// The part of `credits` that light senders have.

@@ -97,6 +97,11 @@ impl Entry {
         self.transaction.signed.transaction.from
     }
 
+    /// Returns the number of blocks from its arrival to `height`.
+    pub fn count_waited_blocks(&self, height: Height) -> u64 {
+        height.count_blocks_since(self.arrival_height)
+    }
+
     pub fn expects_decline(&self) -> bool {
         self.class == DECLINE_CLASS
     }

@@ -18,6 +18,7 @@ mod backlog;
 mod batch;
 mod copies;
 mod declines;
+mod drain;
 mod entry;
 mod forecast;
 mod limits;

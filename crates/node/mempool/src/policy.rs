@@ -8,6 +8,8 @@
 //! Most of a shard's backlog is at other replicas, and only unverified copies of it are here. They
 //! count as if they resembled the pooled transactions, and for each origin as at most as many.
 //!
+//! While clients' transactions wait long, a height is at most its [measured size](crate::drain).
+//!
 //! The limits for retries and forwarded transactions count no forwarding replica above the
 //! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
 //! only one height of a full backlog. While the shard cannot decline for insufficient funds, they
@@ -25,6 +27,7 @@ use crate::AdmissionError;
 use crate::backlog::Backlog;
 use crate::copies::Copies;
 use crate::declines::{DeclineLimit, PROMPT_CHUNK_COUNT};
+use crate::drain::DrainRates;
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_MEMORY_PER_HEIGHT, MAX_POOL_BYTES, MAX_SENDER_BYTES};
 use crate::refusals::{Refusals, Tick};
@@ -55,6 +58,7 @@ pub(crate) struct Policy {
     pub backlog: Backlog,
     pub copies: Copies,
     pub decline_limit: DeclineLimit,
+    pub drain_rates: DrainRates,
     pub refusals: Refusals,
     /// The block intervals that have passed without a block, at this height and at earlier ones.
     pub missed_intervals: u64,
@@ -72,6 +76,7 @@ impl Policy {
             backlog: Backlog::new(&limits.grants),
             copies: Copies::default(),
             decline_limit: DeclineLimit::NONE,
+            drain_rates: DrainRates::new(&limits),
             refusals: Refusals::default(),
             missed_intervals: 0,
             earlier_missed_intervals: 0,
@@ -95,13 +100,17 @@ impl Policy {
     /// backlog lacks.
     pub fn advance_cutoffs(&mut self, limits: Limits) {
         self.backlog.set_grants(&limits.grants);
+        self.drain_rates.record_grants(&limits);
         self.limits = limits;
         self.earlier_missed_intervals += std::mem::take(&mut self.missed_intervals);
         let tick = self.get_tick();
-        let oldest_refusal = self.refusals.remove_expired(self.limits.height).unwrap_or(tick);
+        let [oldest_refusal, oldest_active] =
+            self.refusals.remove_expired(self.limits.height, tick);
         let advance_cutoff = |cutoff: Tick, backlog_heights| {
             let step = TARGET_HEIGHTS.saturating_sub(backlog_heights);
-            cutoff.max(oldest_refusal).saturating_add(step as u64).min(tick)
+            // Free capacity does not wait for clients that have given up.
+            let oldest = if step > 0 { oldest_active } else { oldest_refusal };
+            cutoff.max(oldest).saturating_add(step as u64).min(tick)
         };
         let byte_heights = self.count_byte_heights(Origin::Client);
         self.byte_cutoff = advance_cutoff(self.byte_cutoff, byte_heights);
@@ -289,9 +298,12 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let destination = credit.destination;
         let backlog = self.backlog.get_destination(destination);
-        let grant = self.estimate_credits_per_height(destination, entry.origin);
+        let grant =
+            self.compute_pool_share(self.limits.get_credits_per_height(destination), entry.origin);
+        let credits_per_height = self.estimate_credits_per_height(destination, entry.origin);
         // Light senders have one more grant, so one sender's burst cannot close a destination.
-        let open_credits = grant * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
+        let open_credits =
+            credits_per_height * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
         let cutoff = self.credit_cutoffs[destination.as_index()];
         let is_admitted = if entry.expects_decline() {
             let max_count = grant.max(open_credits.saturating_sub(backlog.credit_count));
@@ -304,7 +316,7 @@ impl Policy {
                         self.count_credit_heights(destination, entry.origin) < limit
                     })
             };
-            let wait_heights = backlog.credit_count.count_multiples(grant);
+            let wait_heights = backlog.credit_count.count_multiples(credits_per_height);
             (entry.has_light_sender && backlog.light_credit_count < grant)
                 || (has_capacity() && !self.outlasts_expiry(entry, stage, wait_heights))
                 || self.backlog.has_credit(credit)
@@ -331,7 +343,7 @@ impl Policy {
             .fold(self.count_byte_heights(Origin::Client), usize::max)
     }
 
-    fn count_byte_heights(&self, origin: Origin) -> usize {
+    pub fn count_byte_heights(&self, origin: Origin) -> usize {
         let bytes = &self.backlog.bytes;
         let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
         usage.count_competing(origin).count_multiples(self.estimate_bytes_per_height(origin))
@@ -344,11 +356,21 @@ impl Policy {
     }
 
     fn estimate_bytes_per_height(&self, origin: Origin) -> WitnessBytes {
-        self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin)
+        let estimate =
+            self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin);
+        match origin {
+            Origin::Client => self.drain_rates.limit_bytes(estimate, &self.backlog),
+            Origin::Replica(_) => estimate,
+        }
     }
 
     fn estimate_credits_per_height(&self, destination: ShardId, origin: Origin) -> CreditCount {
-        self.compute_pool_share(self.limits.get_credits_per_height(destination), origin)
+        let estimate =
+            self.compute_pool_share(self.limits.get_credits_per_height(destination), origin);
+        match origin {
+            Origin::Client => self.drain_rates.limit_credits(estimate, &self.backlog, destination),
+            Origin::Replica(_) => estimate,
+        }
     }
 
     /// Returns the part of `capacity` that the unverified copies leave to the pooled transactions.

@@ -9,13 +9,14 @@ use basalt_runtime::{
     WitnessBytes, validate_payment_time, validate_sender_status,
 };
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId,
+    AccountId, Amount, ChainSpec, ChunkHeader, Credit, Hash, Height, Outcome, PaymentId, ShardId,
     SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use crate::declines::DeclineLimit;
+use crate::drain::BacklogSample;
 use crate::entry::{
     Arrival, CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms,
 };
@@ -149,6 +150,17 @@ impl Mempool {
         })
     }
 
+    /// Returns whether a client has already submitted `signed`, which waits in a backlog. Clients repeat
+    /// such a transaction, and the repeat needs neither the state nor a verification.
+    pub fn is_waiting_repeat(&self, signed: &SignedTransaction) -> bool {
+        !self.has_spare_capacity(0)
+            && (self.locations.get(&signed.transaction.compute_hash(self.spec.chain_id())))
+                .map(|location| &self.entries[location])
+                .is_some_and(|one| {
+                    one.origin == Origin::Client && one.transaction.signed == *signed
+                })
+    }
+
     /// Refuses the transactions of `batch` that exceed a limit, counting the earlier ones of the
     /// batch. Neither they nor copies of pooled transactions need signature verification.
     pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
@@ -192,15 +204,15 @@ impl Mempool {
         }
     }
 
-    /// Returns whether refused transactions wait for their retry.
-    pub fn has_refusals(&self) -> bool {
-        !self.policy.refusals.is_empty()
+    /// Returns whether refused transactions wait for their retry, and the pool can fill the next chunk without them.
+    pub fn is_overloaded(&self) -> bool {
+        !self.policy.refusals.is_empty() && self.policy.count_byte_heights(Origin::Client) > 0
     }
 
     /// Returns whether [`Self::screen_batch`] would probably refuse none of `transaction_count` further
     /// transactions. It is then cheaper to verify them first, and to call [`Self::insert_unscreened`].
     pub fn has_spare_capacity(&self, transaction_count: usize) -> bool {
-        !self.has_refusals()
+        self.policy.refusals.is_empty()
             && self.len() + transaction_count <= self.policy.limits.estimate_transaction_count()
     }
 
@@ -370,6 +382,35 @@ impl Mempool {
             }
             self.policy.backlog.remove_entry(&entry);
         }
+    }
+
+    /// Like [`Self::remove`] for the finalized chunk of `header`, from which it learns the shard's capacity.
+    pub fn remove_executed(&mut self, header: &ChunkHeader, hashes: &[Hash]) {
+        let Policy { backlog, copies, .. } = &self.policy;
+        let wait_blocks = self.measure_median_wait(header, hashes);
+        let entries = self.entries.values().map(Box::as_ref);
+        let sample = BacklogSample::new(header.height, entries, (backlog, copies), wait_blocks);
+        self.remove(hashes);
+        let omitted = self.entries.values().map(Box::as_ref);
+        self.policy.drain_rates.record_chunk(header, sample, omitted);
+    }
+
+    /// Returns the median number of blocks for which `hashes` were here before the height of their chunk, if
+    /// that is at least half full. Otherwise it returns 0.
+    fn measure_median_wait(&self, header: &ChunkHeader, hashes: &[Hash]) -> u64 {
+        const SAMPLE_COUNT: usize = 64;
+        if 2 * hashes.len() < self.policy.limits.estimate_transaction_count() {
+            return 0;
+        }
+        let measure_wait = |hash| {
+            let pooled = self.locations.get(hash).map(|key| self.entries[key].arrival_height);
+            let height = pooled.unwrap_or_else(|| self.find_arrival(hash).height);
+            header.get_execution_height().count_blocks_since(height)
+        };
+        let sample = hashes.iter().step_by(hashes.len().div_ceil(SAMPLE_COUNT));
+        let mut waits = Vec::from_iter(sample.map(measure_wait));
+        waits.sort_unstable();
+        waits[waits.len() / 2]
     }
 
     /// Removes the transactions with the same sender and replay key as `executed`. Retries of

@@ -15,6 +15,8 @@ use foldhash::{HashMap, quality::FixedState};
 const MAX_RECORD_COUNT: usize = 400_000;
 /// A transaction that is not retried within this many blocks loses its record.
 const RECORD_LIFETIME_BLOCKS: u64 = 16;
+/// Waiting clients of every age retry within this many blocks, even if each of them takes longer.
+const ACTIVE_BLOCKS: u64 = 3;
 
 /// The height plus the block intervals that have passed without a block.
 pub(crate) type Tick = u64;
@@ -85,10 +87,20 @@ impl Refusals {
         }
     }
 
-    /// Removes the records that have expired at `height`, and returns the oldest remaining refusal.
-    pub fn remove_expired(&mut self, height: Height) -> Option<Tick> {
+    /// Removes the records that have expired at `height`, and returns the oldest remaining refusal, and
+    /// the oldest that was recently repeated. Both are at most `tick`.
+    pub fn remove_expired(&mut self, height: Height, tick: Tick) -> [Tick; 2] {
+        let mut oldest_ticks = [tick; 2];
         self.records.retain(|_, record| {
-            let is_live = height.count_blocks_since(record.last_height) < RECORD_LIFETIME_BLOCKS;
+            let idle_blocks = height.count_blocks_since(record.last_height);
+            for (oldest, max_blocks) in
+                oldest_ticks.iter_mut().zip([RECORD_LIFETIME_BLOCKS, ACTIVE_BLOCKS])
+            {
+                if idle_blocks < max_blocks {
+                    *oldest = record.first_tick.min(*oldest);
+                }
+            }
+            let is_live = idle_blocks < RECORD_LIFETIME_BLOCKS;
             if !is_live
                 && self.replay_digests.get(&record.replay_digest) <= Some(&record.last_height)
             {
@@ -98,6 +110,6 @@ impl Refusals {
         });
         self.replay_digests.shrink_to(4 * self.records.len());
         self.records.shrink_to(4 * self.records.len());
-        self.records.values().map(|record| record.first_tick).min()
+        oldest_ticks
     }
 }

@@ -4,6 +4,7 @@ mod copies;
 mod costs;
 mod counted_credits;
 mod currencies;
+mod drain;
 mod fairness;
 mod freezes;
 mod payments;
@@ -19,7 +20,7 @@ use basalt_mempool::{
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_runtime::{TRANSFER_MEMORY_BYTES, TransactionCost, VerifiedTransaction, WitnessBytes};
 use basalt_types::{
-    AccountId, Amount, Height, Operation, Parameters, PublicKey, ShardId, Signature,
+    AccountId, Amount, Chunk, Hash, Height, Operation, Parameters, PublicKey, ShardId, Signature,
     SignedTransaction, Transaction, ValidatorId,
 };
 
@@ -29,6 +30,11 @@ const FORWARDER: Origin = Origin::Replica(ValidatorId(4));
 
 fn get_account(shard: u64, index: u64) -> AccountId {
     AccountId::from_leaf_index(ShardId(shard as u16), index as u32, SHARD_COUNT)
+}
+
+fn list_hashes(fixture: &TestLedger, chunk: &Chunk) -> Vec<Hash> {
+    let transactions = chunk.body.transactions.iter();
+    transactions.map(|signed| signed.transaction.compute_hash(fixture.spec().chain_id())).collect()
 }
 
 /// The producer of shard 0. Senders are named by their leaf index.
@@ -123,8 +129,10 @@ impl Producer {
         let mut executed = Vec::new();
         for built in chunks {
             pool.remove(&built.invalid);
+            if built.chunk.header.shard == SHARD {
+                pool.remove_executed(&built.chunk.header, &list_hashes(fixture, &built.chunk));
+            }
             for SignedTransaction { transaction, .. } in built.chunk.body.transactions {
-                pool.remove(&[transaction.compute_hash(fixture.spec().chain_id())]);
                 executed.push((
                     transaction.from.get_leaf_index(SHARD_COUNT),
                     transaction.replay_key.get_nonce().map_or(0, |nonce| nonce.0),

@@ -180,3 +180,26 @@ fn unscreened_transactions_have_the_limits_of_screened_ones() {
     });
     assert_eq!(accepted_counts[0], accepted_counts[1]);
 }
+
+#[test]
+fn only_the_same_bytes_of_a_waiting_client_transaction_are_a_repeat() {
+    let (mut producer, refused) = fill_backlog();
+    let mut accepted = producer.pool.select_candidates(usize::MAX)[0].signed.clone();
+    assert!(producer.pool.is_waiting_repeat(&accepted));
+    accepted.signatures = Signature([1; 64]).into();
+    assert_eq!(producer.admit_transaction(refused.clone(), FORWARDER), Ok(()));
+    assert!(
+        ![&accepted, &refused.signed]
+            .map(|one| producer.pool.is_waiting_repeat(one))
+            .contains(&true)
+    );
+}
+
+#[test]
+fn old_refusals_are_no_overload_once_the_backlog_has_drained() {
+    let (mut producer, transfer) = fill_backlog();
+    assert!(producer.pool.is_overloaded());
+    (0..10).for_each(|_| _ = producer.advance());
+    assert!(!producer.pool.is_overloaded() && !producer.pool.has_spare_capacity(0));
+    assert_eq!(producer.admit_transaction(transfer, Origin::Client), Ok(()));
+}

@@ -128,14 +128,12 @@ impl Ingress {
         request: RequestId,
         mut transactions: Vec<SignedTransaction>,
     ) {
-        let mut request = ClientRequest { id: request, early_refusals: Vec::new() };
+        let mut request = ClientRequest { id: request, early_results: Vec::new() };
         // The backlog of a lagging replica is outdated. Its `Unavailable` makes a gateway ask another.
         let is_recent = has_recent_state(context, follower);
         transactions.retain(|signed| {
-            let result = is_recent.then(|| self.mempool.screen_retry(&signed.transaction));
-            let refusal =
-                result.and_then(Result::err).map(|error| self.mempool.annotate_refusal(error));
-            request.early_refusals.push_mut(refusal).is_none()
+            let result = is_recent.then(|| self.answer_retry(signed)).flatten();
+            request.early_results.push_mut(result).is_none()
         });
         let (sender, chunk_count) = (Sender::Client(request.clone()), self.applied_chunk_count);
         if let Err(error) = self.verifier.start_batch(
@@ -146,6 +144,14 @@ impl Ingress {
             chunk_count,
         ) {
             context.outbox.push_action(request.build_response(std::iter::repeat(Err(error))));
+        }
+    }
+
+    /// Returns the result for `signed`, if it repeats a submission and needs no job.
+    fn answer_retry(&mut self, signed: &SignedTransaction) -> Option<Result<(), AdmissionError>> {
+        match self.mempool.screen_retry(&signed.transaction) {
+            Ok(()) => self.mempool.is_waiting_repeat(signed).then_some(Ok(())),
+            Err(error) => Some(Err(self.mempool.annotate_refusal(error))),
         }
     }
 
@@ -238,7 +244,7 @@ impl Ingress {
         chunk: &Chunk,
         transaction_hashes: Arc<[Hash]>,
     ) {
-        self.mempool.remove(&transaction_hashes);
+        self.mempool.remove_executed(&chunk.header, &transaction_hashes);
         for signed in &chunk.body.transactions {
             self.mempool.remove_conflicting(&signed.transaction);
         }

@@ -70,12 +70,12 @@ fn prepare_check(
     }
 }
 
-/// A submission whose early retries have been refused.
+/// A submission whose early retries have been answered.
 #[derive(Clone)]
 pub(super) struct ClientRequest {
     pub id: RequestId,
-    /// For each transaction, its refusal, or `None` if it is in the batch.
-    pub early_refusals: Vec<Option<AdmissionError>>,
+    /// For each transaction, its result, or `None` if it is in the batch.
+    pub early_results: Vec<Option<Result<(), AdmissionError>>>,
 }
 
 impl ClientRequest {
@@ -85,8 +85,8 @@ impl ClientRequest {
         batch_results: impl IntoIterator<Item = Result<(), AdmissionError>>,
     ) -> Action {
         let mut batch_results = batch_results.into_iter();
-        let results = self.early_refusals.into_iter().map(|refusal| {
-            refusal.map_or_else(|| batch_results.next().expect("the batch has it"), Err)
+        let results = self.early_results.into_iter().map(|result| {
+            result.unwrap_or_else(|| batch_results.next().expect("the batch has it"))
         });
         Action::Submitted { request: self.id, results: results.collect() }
     }
@@ -176,6 +176,8 @@ pub(super) struct Verifier {
     reserved_bytes: BTreeMap<Quota, MemoryBytes>,
     /// What is verified within [`MAX_CLIENT_WAIT_MS`].
     max_client_bytes: MemoryBytes,
+    /// When a client's batch first finished late, unless a later one was timely.
+    slow_since: Option<Duration>,
     /// The reservations of clients by size class.
     class_bytes: [MemoryBytes; SIZE_CLASS_COUNT],
     /// The batches with an invalid signature, which are served round-robin.
@@ -196,6 +198,7 @@ impl Verifier {
             searching_count: 0,
             elevated_count: 0,
             max_client_bytes: MAX_VERIFYING_BYTES,
+            slow_since: None,
             class_bytes: Default::default(),
         }
     }
@@ -213,7 +216,7 @@ impl Verifier {
             return Err(AdmissionError::Unavailable);
         }
         let reservation =
-            self.reserve_batch(context.timers.now(), &transactions, mempool.has_refusals());
+            self.reserve_batch(context.timers.now(), &transactions, mempool.is_overloaded());
         let reservation = reservation.ok_or(AdmissionError::Overloaded)?;
         let (check, count) = (prepare_check(context, follower, self.shard), transactions.len());
         let check = move || check(transactions);
@@ -310,10 +313,15 @@ impl Verifier {
             let timely_bytes = reservation.queued_bytes.0 as f64 * max_wait.div_duration_f64(wait);
             let timely_bytes =
                 MemoryBytes(timely_bytes as usize).clamp(MIN_CLIENT_BYTES, MAX_VERIFYING_BYTES);
+            // One pause of the process delays every queued batch, and says nothing about the rate.
+            let mut is_persistently_slow = false;
+            if reservation.lane == Lane::Background {
+                self.slow_since = (wait > max_wait).then(|| self.slow_since.unwrap_or(now));
+                is_persistently_slow =
+                    self.slow_since.is_some_and(|since| since <= reservation.started_at);
+            }
             // A short wait is mostly fixed latency, so it shows only a lower bound of the rate.
-            if wait > max_wait && reservation.lane == Lane::Background
-                || timely_bytes > self.max_client_bytes
-            {
+            if is_persistently_slow || timely_bytes > self.max_client_bytes {
                 self.max_client_bytes = timely_bytes;
             }
         }
@@ -451,17 +459,20 @@ mod tests {
         let (ledger, mut verifier) = (TestLedger::default(), Verifier::new(ShardId(0)));
         let batch =
             vec![ledger.sign_transfer(AccountId(4), AccountId(5), 1, 0).signed.clone(); 100];
+        let mut now = Duration::ZERO;
         let mut count_admitted = |batch_time: Duration| {
-            let reserve_batch = || verifier.reserve_batch(Duration::ZERO, &batch, true);
+            let reserve_batch = || verifier.reserve_batch(now, &batch, true);
             let reservations = Vec::from_iter(std::iter::from_fn(reserve_batch));
-            for (count, &reservation) in (1..).zip(&reservations) {
-                verifier.release_capacity(reservation, count * batch_time, SECOND);
+            for &reservation in &reservations {
+                now += batch_time;
+                verifier.release_capacity(reservation, now, SECOND);
             }
             reservations.len()
         };
-        let counts =
-            [SECOND / 8, SECOND / 8, SECOND / 1000, SECOND / 1000].map(&mut count_admitted);
-        assert_eq!(counts, [326, 8, 8, 326]);
+        let [slow, fast] = [SECOND / 8, SECOND / 1000];
+        // One slow period can be a pause of the process.
+        assert_eq!([slow, fast, fast].map(&mut count_admitted), [326, 326, 326]);
+        assert_eq!([slow, slow, slow, fast, fast].map(&mut count_admitted), [326, 326, 8, 8, 326]);
         verifier.max_client_bytes = MIN_CLIENT_BYTES;
         while verifier.reserve_batch(Duration::ZERO, &batch, true).is_some() {}
         assert!(verifier.reserve_batch(Duration::ZERO, &batch[..10], true).is_some());
@@ -470,8 +481,9 @@ mod tests {
     #[test]
     fn response_has_early_refusals_and_batch_results_in_the_order_of_the_request() {
         let refusal = AdmissionError::ShardBacklog { shard: ShardId(0) };
-        let early_refusals = vec![None, Some(refusal.clone()), None, Some(refusal.clone())];
-        let request = ClientRequest { id: RequestId(1), early_refusals };
+        let early_results =
+            vec![None, Some(Err(refusal.clone())), None, Some(Err(refusal.clone()))];
+        let request = ClientRequest { id: RequestId(1), early_results };
         let response = request.build_response([Ok(()), Err(AdmissionError::Overloaded)]);
         let Action::Submitted { results, .. } = response else { panic!("unexpected action") };
         let expected =
