@@ -47,7 +47,6 @@ const MAX_CYCLE_BLOCKS: u64 = MAX_INCLUSION_DELAY_BLOCKS as u64 + 1;
 pub(crate) struct BacklogSample {
     /// The part of the shard's backlog that this replica's clients had. No origin counts with more.
     client_share: f64,
-    mean_bytes: WitnessBytes,
     /// The median time from the arrival of the chunk's transactions to its execution height, or 0 for a small chunk.
     median_wait_blocks: u64,
 }
@@ -57,7 +56,7 @@ impl BacklogSample {
     pub fn new<'a>(
         height: Height,
         entries: impl Iterator<Item = &'a Entry>,
-        (backlog, copies): (&Backlog, &Copies),
+        copies: &Copies,
         median_wait_blocks: u64,
     ) -> Self {
         let mut counts =
@@ -74,11 +73,11 @@ impl BacklogSample {
         let client_count = client_count.max(1);
         let other_count: usize = counts.into_values().map(|count| count.min(client_count)).sum();
         let client_share = client_count as f64 / (client_count + other_count) as f64;
-        Self { client_share, mean_bytes: backlog.get_mean_bytes(), median_wait_blocks }
+        Self { client_share, median_wait_blocks }
     }
 }
 
-/// What one chunk has done with one resource.
+/// What one chunk has done with the transactions, or with the credits for one destination.
 #[derive(Clone, Copy, Default)]
 struct ChunkSample {
     executed: usize,
@@ -91,9 +90,9 @@ struct ChunkSample {
 }
 
 impl ChunkSample {
-    fn add_omitted(&mut self, amount: usize, is_overdue: bool) {
-        self.omitted += amount;
-        self.overdue += amount * usize::from(is_overdue);
+    fn add_omitted(&mut self, is_overdue: bool) {
+        self.omitted += 1;
+        self.overdue += usize::from(is_overdue);
     }
 }
 
@@ -124,15 +123,15 @@ impl Rate {
         self.mean_per_block = if is_lower_bound { mean.max(self.mean_per_block) } else { mean };
     }
 
-    /// Returns `estimate`, or in a standing queue at most `client_share` of the rate. That grows with the
-    /// verified copies in `usage`, which the share has already counted.
-    fn limit_height<Q>(self, estimate: Q, client_share: f64, usage: &Usage<Q>) -> Q
+    /// Returns `estimate`, or in a standing queue at most the rate times `factor`. That grows with the
+    /// verified copies in `usage`, which the clients' share has already counted.
+    fn limit_height<Q>(self, estimate: Q, factor: f64, usage: &Usage<Q>) -> Q
     where
         Q: Quantity + Default + Ord + AddAssign + SubAssign + Sum,
     {
         let Some(spare_chunk_count) = self.spare_chunk_count else { return estimate };
         let rate = self.mean_per_block * SPARE_GROWTH_FACTOR.powi(spare_chunk_count);
-        let size = Q::from(((rate * client_share).round() as usize).max(1));
+        let size = Q::from(((rate * factor).round() as usize).max(1));
         let [pooled, own] =
             [usage.count_competing(Origin::Client), usage.get_amount(Origin::Client)];
         estimate.min(size.scale_by(pooled, own).max(size))
@@ -141,7 +140,7 @@ impl Rate {
 
 #[derive(Clone, Debug)]
 pub(crate) struct DrainRates {
-    bytes: Rate,
+    transactions: Rate,
     /// Indexed by destination.
     credits: Vec<Rate>,
     /// See [`BacklogSample`].
@@ -153,7 +152,7 @@ pub(crate) struct DrainRates {
 impl DrainRates {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            bytes: Rate::default(),
+            transactions: Rate::default(),
             credits: vec![Rate::default(); limits.grants.len()],
             client_share: 1.0,
             recent_grants: VecDeque::new(),
@@ -169,7 +168,7 @@ impl DrainRates {
     pub fn record_chunk<'a>(
         &mut self,
         header: &ChunkHeader,
-        BacklogSample { client_share, mean_bytes, median_wait_blocks }: BacklogSample,
+        BacklogSample { client_share, median_wait_blocks }: BacklogSample,
         entries: impl Iterator<Item = &'a Entry>,
     ) {
         let execution_height = header.get_execution_height();
@@ -181,13 +180,13 @@ impl DrainRates {
         let build_sample = |executed| ChunkSample { executed, ..Default::default() };
         let transaction_count = header.transaction_count as usize;
         let credit_counts = Vec::from_iter(header.credit_counts.iter().copied().map(usize::from));
-        let mut byte_sample = build_sample((mean_bytes * transaction_count).0);
+        let mut transaction_sample = build_sample(transaction_count);
         let mut credit_samples = Vec::from_iter(credit_counts.iter().copied().map(build_sample));
         let is_dominant = |(&count, grant): (&usize, &CreditCount)| {
             count + MAX_LEG_COUNT > grant.0 && DOMINANT_DIVISOR * count > transaction_count
         };
         if !credit_counts.iter().zip(grants).any(is_dominant) {
-            byte_sample.median_wait_blocks = median_wait_blocks;
+            transaction_sample.median_wait_blocks = median_wait_blocks;
         }
         for entry in entries.filter(|entry| {
             entry.origin == Origin::Client
@@ -200,14 +199,14 @@ impl DrainRates {
                 .filter(|&index| credit_counts[index] + entry.credits.len() > grants[index].0)
                 .peekable();
             if exhausted.peek().is_none() {
-                byte_sample.add_omitted(entry.byte_count.0, is_overdue);
+                transaction_sample.add_omitted(is_overdue);
             }
-            exhausted.for_each(|index| credit_samples[index].add_omitted(1, is_overdue));
+            exhausted.for_each(|index| credit_samples[index].add_omitted(is_overdue));
         }
         let block_count =
             header.height.count_blocks_since(header.previous.height).min(MAX_CYCLE_BLOCKS) as f64;
         self.client_share = client_share;
-        self.bytes.record_sample(byte_sample, block_count, client_share);
+        self.transactions.record_sample(transaction_sample, block_count, client_share);
         for ((rate, sample), grant) in self.credits.iter_mut().zip(credit_samples).zip(grants) {
             // A stalled destination grants nothing, whatever its capacity is.
             if grant.0 > 0 {
@@ -218,7 +217,8 @@ impl DrainRates {
 
     /// Returns the pooled bytes that are a height of work for clients, which are at most `estimate`.
     pub fn limit_bytes(&self, estimate: WitnessBytes, backlog: &Backlog) -> WitnessBytes {
-        self.bytes.limit_height(estimate, self.client_share, &backlog.bytes.usage)
+        let factor = self.client_share * backlog.get_mean_bytes().0 as f64;
+        self.transactions.limit_height(estimate, factor, &backlog.bytes.usage)
     }
 
     /// The same for the credits for `destination`.

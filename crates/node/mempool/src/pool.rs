@@ -386,10 +386,9 @@ impl Mempool {
 
     /// Like [`Self::remove`] for the finalized chunk of `header`, from which it learns the shard's capacity.
     pub fn remove_executed(&mut self, header: &ChunkHeader, hashes: &[Hash]) {
-        let Policy { backlog, copies, .. } = &self.policy;
         let wait_blocks = self.measure_median_wait(header, hashes);
         let entries = self.entries.values().map(Box::as_ref);
-        let sample = BacklogSample::new(header.height, entries, (backlog, copies), wait_blocks);
+        let sample = BacklogSample::new(header.height, entries, &self.policy.copies, wait_blocks);
         self.remove(hashes);
         let omitted = self.entries.values().map(Box::as_ref);
         self.policy.drain_rates.record_chunk(header, sample, omitted);

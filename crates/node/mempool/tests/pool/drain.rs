@@ -138,8 +138,8 @@ fn backlog_for_a_congested_destination_is_a_few_blocks_and_refuses_no_other_burs
 
 #[test]
 fn replica_without_clients_limits_those_that_fail_over_to_it() {
-    let mut shard = Shard::new(4, 2048, 60_000);
-    let (executed_count, _) = shard.measure_overload(200, 0, 3);
+    let mut shard = Shard::new(4, 2048, 30_000);
+    let (executed_count, _) = shard.measure_overload(120, 0, 3);
     let burst = shard.sign_transfers(1000, 0, 1);
     let accepted_count = burst.iter().filter(|(_, transfer)| shard.admit_at(3, transfer)).count();
     assert!(

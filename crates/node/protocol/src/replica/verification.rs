@@ -317,8 +317,7 @@ impl Verifier {
             let mut is_persistently_slow = false;
             if reservation.lane == Lane::Background {
                 self.slow_since = (wait > max_wait).then(|| self.slow_since.unwrap_or(now));
-                is_persistently_slow =
-                    self.slow_since.is_some_and(|since| since <= reservation.started_at);
+                is_persistently_slow = self.slow_since.is_some_and(|since| now >= since + max_wait);
             }
             // A short wait is mostly fixed latency, so it shows only a lower bound of the rate.
             if is_persistently_slow || timely_bytes > self.max_client_bytes {
@@ -470,9 +469,10 @@ mod tests {
             reservations.len()
         };
         let [slow, fast] = [SECOND / 8, SECOND / 1000];
-        // One slow period can be a pause of the process.
-        assert_eq!([slow, fast, fast].map(&mut count_admitted), [326, 326, 326]);
-        assert_eq!([slow, slow, slow, fast, fast].map(&mut count_admitted), [326, 326, 8, 8, 326]);
+        assert_eq!([slow, slow, fast, fast].map(&mut count_admitted), [326, 8, 8, 326]);
+        let paused = verifier.reserve_batch(now, &batch, true).unwrap();
+        verifier.release_capacity(paused, now + 3 * SECOND, SECOND);
+        assert_eq!(verifier.max_client_bytes, MAX_VERIFYING_BYTES, "one pause is no rate");
         verifier.max_client_bytes = MIN_CLIENT_BYTES;
         while verifier.reserve_batch(Duration::ZERO, &batch, true).is_some() {}
         assert!(verifier.reserve_batch(Duration::ZERO, &batch[..10], true).is_some());
