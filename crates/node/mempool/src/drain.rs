@@ -33,6 +33,9 @@ const FORWARDING_BLOCKS: u64 = 2;
 const BROADCAST_BLOCKS: u64 = 3;
 /// The weight of the earlier mean, beside the blocks of one chunk.
 const MEAN_BLOCKS: f64 = 4.0;
+/// The lowest rate, as a part of one budget or grant. Chunks that are far smaller omit transactions for another
+/// reason than their size, such as lost copies.
+const MIN_RATE_SHARE: f64 = 0.125;
 /// A chunk may omit this part of a height without counting as full.
 const MIN_OMITTED_SHARE: f64 = 0.25;
 /// A destination can explain the median wait of a chunk if its credits exceed the transactions divided by this.
@@ -81,6 +84,8 @@ impl BacklogSample {
 #[derive(Clone, Copy, Default)]
 struct ChunkSample {
     executed: usize,
+    /// What its budget or the grant permitted.
+    capacity: usize,
     /// What it omitted of this replica's clients, although its producer had it.
     omitted: usize,
     /// The part of `omitted` that has waited for [`MAX_WAIT_BLOCKS`].
@@ -108,6 +113,7 @@ impl Rate {
     fn record_sample(&mut self, sample: ChunkSample, block_count: f64, client_share: f64) {
         let mean = (self.mean_per_block * MEAN_BLOCKS + sample.executed as f64)
             / (MEAN_BLOCKS + block_count);
+        let mean = mean.max(sample.capacity as f64 * MIN_RATE_SHARE);
         let min_amount = (mean * client_share * MIN_OMITTED_SHARE) as usize;
         // A copy arrives a block after its transaction.
         let is_overdue =
@@ -167,7 +173,7 @@ impl DrainRates {
     /// Measures the chunk of `header`, which has omitted `entries`.
     pub fn record_chunk<'a>(
         &mut self,
-        header: &ChunkHeader,
+        (header, limits): (&ChunkHeader, &Limits),
         BacklogSample { client_share, median_wait_blocks }: BacklogSample,
         entries: impl Iterator<Item = &'a Entry>,
     ) {
@@ -177,11 +183,15 @@ impl DrainRates {
         else {
             return;
         };
-        let build_sample = |executed| ChunkSample { executed, ..Default::default() };
+        let build_sample =
+            |executed, capacity| ChunkSample { executed, capacity, ..Default::default() };
         let transaction_count = header.transaction_count as usize;
         let credit_counts = Vec::from_iter(header.credit_counts.iter().copied().map(usize::from));
-        let mut transaction_sample = build_sample(transaction_count);
-        let mut credit_samples = Vec::from_iter(credit_counts.iter().copied().map(build_sample));
+        let mut transaction_sample =
+            build_sample(transaction_count, limits.estimate_transaction_count());
+        let mut credit_samples = Vec::from_iter(
+            credit_counts.iter().zip(grants).map(|(&count, grant)| build_sample(count, grant.0)),
+        );
         let is_dominant = |(&count, grant): (&usize, &CreditCount)| {
             count + MAX_LEG_COUNT > grant.0 && DOMINANT_DIVISOR * count > transaction_count
         };

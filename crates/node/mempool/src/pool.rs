@@ -391,7 +391,7 @@ impl Mempool {
         let sample = BacklogSample::new(header.height, entries, &self.policy.copies, wait_blocks);
         self.remove(hashes);
         let omitted = self.entries.values().map(Box::as_ref);
-        self.policy.drain_rates.record_chunk(header, sample, omitted);
+        self.policy.drain_rates.record_chunk((header, &self.policy.limits), sample, omitted);
     }
 
     /// Returns the median number of blocks for which `hashes` were here before the height of their chunk, if
