@@ -298,8 +298,7 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let destination = credit.destination;
         let backlog = self.backlog.get_destination(destination);
-        let grant =
-            self.compute_pool_share(self.limits.get_credits_per_height(destination), entry.origin);
+        let grant = self.estimate_grant(destination, entry.origin);
         let credits_per_height = self.estimate_credits_per_height(destination, entry.origin);
         // Light senders have one more grant, so one sender's burst cannot close a destination.
         let open_credits =
@@ -335,18 +334,30 @@ impl Policy {
         }
     }
 
-    /// Returns the heights of work that compete with this replica's clients, for bytes or for the
-    /// grant of any destination.
-    pub fn count_backlog_heights(&self) -> usize {
+    /// Returns the budgets, or the grants of any destination, that compete with this replica's clients. It
+    /// ignores the measured rate, which lost copies lower.
+    pub fn count_backlog_chunks(&self) -> usize {
+        let count_grants = |destination| {
+            let backlog = self.backlog.get_destination(destination);
+            let grant = self.estimate_grant(destination, Origin::Client);
+            backlog.estimate_competing_credits(Origin::Client).count_multiples(grant)
+        };
+        let budget_count = self
+            .count_competing_bytes(Origin::Client)
+            .count_multiples(self.estimate_budget(Origin::Client));
         (0..self.credit_cutoffs.len())
-            .map(|index| self.count_credit_heights(ShardId(index as u16), Origin::Client))
-            .fold(self.count_byte_heights(Origin::Client), usize::max)
+            .map(|index| count_grants(ShardId(index as u16)))
+            .fold(budget_count, usize::max)
     }
 
     pub fn count_byte_heights(&self, origin: Origin) -> usize {
+        self.count_competing_bytes(origin).count_multiples(self.estimate_bytes_per_height(origin))
+    }
+
+    fn count_competing_bytes(&self, origin: Origin) -> WitnessBytes {
         let bytes = &self.backlog.bytes;
         let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
-        usage.count_competing(origin).count_multiples(self.estimate_bytes_per_height(origin))
+        usage.count_competing(origin)
     }
 
     fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {
@@ -356,8 +367,7 @@ impl Policy {
     }
 
     fn estimate_bytes_per_height(&self, origin: Origin) -> WitnessBytes {
-        let estimate =
-            self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin);
+        let estimate = self.estimate_budget(origin);
         match origin {
             Origin::Client => self.drain_rates.limit_bytes(estimate, &self.backlog),
             Origin::Replica(_) => estimate,
@@ -365,12 +375,19 @@ impl Policy {
     }
 
     fn estimate_credits_per_height(&self, destination: ShardId, origin: Origin) -> CreditCount {
-        let estimate =
-            self.compute_pool_share(self.limits.get_credits_per_height(destination), origin);
+        let estimate = self.estimate_grant(destination, origin);
         match origin {
             Origin::Client => self.drain_rates.limit_credits(estimate, &self.backlog, destination),
             Origin::Replica(_) => estimate,
         }
+    }
+
+    fn estimate_budget(&self, origin: Origin) -> WitnessBytes {
+        self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin)
+    }
+
+    fn estimate_grant(&self, destination: ShardId, origin: Origin) -> CreditCount {
+        self.compute_pool_share(self.limits.get_credits_per_height(destination), origin)
     }
 
     /// Returns the part of `capacity` that the unverified copies leave to the pooled transactions.

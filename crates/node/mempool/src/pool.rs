@@ -120,7 +120,7 @@ impl Mempool {
     /// Returns for how many chunks a client's transaction may wait although every producer has it.
     /// The oldest transactions get half of each chunk.
     pub fn estimate_max_wait_chunks(&self) -> usize {
-        2 * self.policy.count_backlog_heights()
+        2 * self.policy.count_backlog_chunks()
     }
 
     /// Limits the expected declines of the next chunks. The latest one had `transaction_count`
