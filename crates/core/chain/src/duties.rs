@@ -8,8 +8,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use basalt_types::{
-    Bitmap, CommitteeId, Feature, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round,
-    Seed, ShardId, ValidatorId, ValidatorSet,
+    Acknowledgements, Bitmap, CommitteeId, Feature, Hash, Height, Placement, ProtocolRules,
+    ProtocolVersion, Round, Seed, ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -56,6 +56,36 @@ pub(crate) struct DrawInput {
 impl DrawInput {
     pub fn get_seed(&self) -> Seed {
         Seed { hash: self.seed, bias_level: self.seed_bias_level }
+    }
+
+    /// See [`Duties::sum_running_stake`].
+    fn sum_running_stake(
+        &self,
+        validators: &ValidatorSet,
+        version: ProtocolVersion,
+        signers: &Bitmap,
+    ) -> u64 {
+        let is_running = |id: &ValidatorId| {
+            !version.has(Feature::RunningQuorums)
+                || signers.contains(id.as_index())
+                || !self.absent.contains(id.as_index())
+        };
+        validators.sum_stake(validators.iter_validators().filter(is_running))
+    }
+
+    /// See [`Duties::has_timely_quorum`].
+    pub fn has_timely_quorum(
+        &self,
+        validators: &ValidatorSet,
+        version: ProtocolVersion,
+        record: &Acknowledgements,
+    ) -> bool {
+        let signers = &record.aggregate.signers;
+        let signed_stake = validators
+            .sum_stake(validators.iter_validators().filter(|id| signers.contains(id.as_index())));
+        let running_stake = self.sum_running_stake(validators, version, signers);
+        signed_stake >= validators.quorum_stake()
+            && 3 * u128::from(record.sum_timely_stake(validators)) > 2 * u128::from(running_stake)
     }
 }
 
@@ -173,6 +203,18 @@ impl Duties {
     pub fn is_present(&self, validator: ValidatorId) -> bool {
         !self.input.absent.contains(validator.as_index())
             && self.validators().config().is_member(validator)
+    }
+
+    /// Returns the stake of the validators that are present or among the `signers` of this height's
+    /// acknowledgements. Before [`Feature::RunningQuorums`] it is all stake.
+    pub fn sum_running_stake(&self, signers: &Bitmap) -> u64 {
+        self.input.sum_running_stake(self.validators(), self.rules.version, signers)
+    }
+
+    /// Returns whether this height's `record` has a quorum of signers, and over two-thirds of the
+    /// running stake is timely. Any other record shows only that its proposer missed messages.
+    pub fn has_timely_quorum(&self, record: &Acknowledgements) -> bool {
+        self.input.has_timely_quorum(self.validators(), self.rules.version, record)
     }
 
     /// Returns the only validator that may contribute to the seed at this height.

@@ -1,16 +1,15 @@
 //! Which validators acknowledge blocks, and which of them are passed over for chunk duties.
 //!
-//! A block counts a miss against a validator only if it shows timely acknowledgements from more
-//! than two-thirds of stake and its proposer did not count the previous misses. Absence takes two
+//! A block counts a miss against a validator only if it has a [timely quorum](crate::Duties::has_timely_quorum)
+//! of acknowledgements and its proposer did not count the previous misses. Absence takes two
 //! misses, and one timely acknowledgement ends it. Two faulty proposers in a row can therefore make
 //! honest validators absent, but only until the next honest block, whose turn they cannot affect.
+//! That is under a third of stake, or under five ninths after five faulty proposers in a row.
 
 use std::collections::BTreeMap;
 
 use basalt_runtime::LedgerState;
-use basalt_types::{
-    Acknowledgements, Bitmap, ChainSpec, Height, ShardId, ValidatorId, ValidatorSet,
-};
+use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{EpochState, repair::RepairInput};
@@ -47,20 +46,16 @@ impl Participation {
         self.miss_scores.resize(validator_count, MAX_SCORE);
     }
 
-    /// Records the `acknowledgements` of `height` that a block of `proposer` carries. Like every
-    /// signature in a block, they are by the `validators` of that block.
+    /// Records the `acknowledgements` of `height` that a block of `proposer` carries.
     pub fn record_acknowledgements(
         &mut self,
-        validators: &ValidatorSet,
         height: Height,
         proposer: ValidatorId,
         acknowledgements: &Acknowledgements,
+        has_timely_quorum: bool,
     ) {
         let signers = &acknowledgements.aggregate.signers;
-
-        let timely_stake = acknowledgements.sum_timely_stake(validators);
-        let counts_misses = timely_stake >= validators.quorum_stake()
-            && self.last_scoring_proposer != Some(proposer);
+        let counts_misses = has_timely_quorum && self.last_scoring_proposer != Some(proposer);
         if counts_misses {
             self.last_scoring_proposer = Some(proposer);
         }

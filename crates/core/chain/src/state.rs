@@ -383,10 +383,10 @@ impl ChainState {
         let mut participation = self.participation.clone();
         if let Some(acknowledgements) = &body.acknowledgements {
             participation.record_acknowledgements(
-                validators,
                 self.height(),
                 proposer,
                 acknowledgements,
+                self.draw_inputs[0].has_timely_quorum(validators, self.version(), acknowledgements),
             );
         }
         self.record_confirmations(spec, &mut participation, &body.confirmations)?;

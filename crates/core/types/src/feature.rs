@@ -84,6 +84,8 @@ pub enum Feature {
     Previews,
     /// In a large network, relays in each region share the work of a collector.
     VoteRelays,
+    /// The timely quorum that counts misses is one of the stake that has not stopped.
+    RunningQuorums,
     /// The completion of a recovery needs the proofs of its keys too.
     CompletionKeyProofs,
     /// A change of an account's keys permanently revokes its signatures of sequence numbers.
@@ -138,6 +140,7 @@ impl Feature {
             Self::TurnCycles
             | Self::Previews
             | Self::VoteRelays
+            | Self::RunningQuorums
             | Self::KeyGenerations
             | Self::CompletionKeyProofs
             | Self::GuaranteedHolds

@@ -7,10 +7,11 @@ const SILENT: ValidatorId = ValidatorId(5);
 
 fn append_without(chain: &mut TestChain, proposers: &[u16], silent: &[ValidatorId]) {
     for &proposer in proposers {
-        let acknowledgements = chain.acknowledge_without(silent);
+        let (version, acknowledgements) =
+            (chain.head.rules().version, chain.acknowledge_without(silent));
         chain.append_block(
             ValidatorId(proposer),
-            BlockBody { acknowledgements, ..BlockBody::default() },
+            BlockBody { version, acknowledgements, ..BlockBody::default() },
         );
     }
 }
@@ -85,4 +86,37 @@ fn suspends_a_shard_with_one_copy_until_a_second_replica_confirms() {
     );
     append_without(&mut chain, &[0], &[]);
     assert!(chain.head.validate_chunk(&chain.certify_chunk(shard, usize::MAX)).is_ok());
+}
+
+/// Of 8 equal validators, 2 have stopped. Another one is late, which leaves 5 timely ones.
+#[test]
+fn stopped_validators_do_not_count_toward_the_timely_quorum_from_version_6() {
+    let stopped = [ValidatorId(6), ValidatorId(7)];
+    for (version, stopped_block_count, silent_count, late_ids, expected_presence) in [
+        (ProtocolVersion::V6, 3, 2, &[5][..], false),
+        (ProtocolVersion::V5, 3, 2, &[5], true),
+        // Only the second of the two blocks finds the stopped ones absent.
+        (ProtocolVersion::V6, 2, 2, &[5], true),
+        // Exactly two-thirds of the running stake is timely.
+        (ProtocolVersion::V6, 3, 2, &[4, 5], true),
+        // The absent ones sign again, and are late.
+        (ProtocolVersion::V6, 3, 0, &[5, 6, 7], true),
+    ] {
+        let (mut genesis, states) = build_genesis(2, 4);
+        genesis.version = version;
+        let mut chain = TestChain::new((genesis, states));
+        append_without(&mut chain, &[0, 1, 2][..stopped_block_count], &stopped);
+        for proposer in [3, 0] {
+            let late = Bitmap::from_indexes(8, late_ids.iter().copied());
+            let record = chain.acknowledge_without(&stopped[..silent_count]);
+            let acknowledgements = record.map(|record| Acknowledgements { late, ..record });
+            let body = BlockBody { version, acknowledgements, ..BlockBody::default() };
+            chain.append_block(ValidatorId(proposer), body);
+        }
+        assert_eq!(
+            chain.head.following_duties().is_present(SILENT),
+            expected_presence,
+            "{version:?}, stopped_block_count {stopped_block_count}, late_ids {late_ids:?}"
+        );
+    }
 }

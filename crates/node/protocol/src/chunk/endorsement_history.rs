@@ -81,7 +81,7 @@ impl EndorsementHistory {
     ) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
         let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
-        let record = find_timely_record(parent.validators(), block);
+        let record = find_timely_record(parent.duties(), block);
         let first_height = block.header.height.saturating_sub(LATE_SIGNER_BLOCKS - 1);
         self.late_signers.retain(|_, height| *height >= first_height);
         // A full committee may have members that were sent no witness.

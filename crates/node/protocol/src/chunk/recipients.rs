@@ -21,7 +21,7 @@
 use std::{collections::BTreeSet, iter::repeat};
 
 use basalt_chain::{Committee, Duties, Prefix};
-use basalt_types::{Acknowledgements, Block, ShardId, ValidatorId, ValidatorSet};
+use basalt_types::{Acknowledgements, Block, ShardId, ValidatorId};
 use basalt_witness::Recipients;
 
 use crate::context::{Context, height_context::HeightContext};
@@ -90,14 +90,13 @@ pub(super) fn can_certify(
     committee.has_quorum(is_selected) || prefixes.any(|prefix| prefix.has_quorum())
 }
 
-/// Returns the acknowledgements in `block`. Without a timely quorum of `validators`, they would show
-/// only that its proposer missed messages.
+/// Returns the acknowledgements in `block`, which has `duties`, if they have a timely quorum.
 pub(super) fn find_timely_record<'a>(
-    validators: &ValidatorSet,
+    duties: &Duties,
     block: &'a Block,
 ) -> Option<&'a Acknowledgements> {
     let record = block.body.acknowledgements.as_ref();
-    record.filter(|record| record.sum_timely_stake(validators) >= validators.quorum_stake())
+    record.filter(|record| duties.has_timely_quorum(record))
 }
 
 /// Returns the validators that are absent, or missing from the latest acknowledgements.
@@ -105,7 +104,7 @@ pub(super) fn list_suspects(chain: &HeightContext) -> BTreeSet<ValidatorId> {
     let validators = chain.head.validators();
     let blocks = chain.recent_blocks.iter().rev().take(SUSPECT_RECORD_COUNT);
     let records = Vec::from_iter(
-        blocks.filter_map(|recent| find_timely_record(validators, &recent.finalized.block)),
+        blocks.filter_map(|recent| find_timely_record(&recent.duties, &recent.finalized.block)),
     );
     let is_suspect = |&id: &ValidatorId| {
         !chain.head.following_duties().is_present(id)

@@ -82,8 +82,8 @@ pub(super) fn should_take_over(context: &Context, duties: &Duties, shard: ShardI
     let (chain, reachability) = (&context.chain, &context.peers.reachability);
     let producer = duties.get_chunk_producer(shard);
     let was_late = || {
-        let block = chain.recent_blocks.back().map(|recent| &recent.finalized.block);
-        let record = block.and_then(|block| find_timely_record(chain.head.validators(), block));
+        let recent = chain.recent_blocks.back();
+        let record = recent.and_then(|one| find_timely_record(&one.duties, &one.finalized.block));
         record.is_some_and(|record| !record.is_timely(producer.as_index()))
     };
     duties.find_backup_producer(shard).is_some_and(|id| Some(id) == chain.validator_id())

@@ -47,6 +47,8 @@ pub(crate) struct AcknowledgementPool {
     /// record marks all as late, so it confirms chunks and reads but counts no misses.
     is_provisional: bool,
     latest: Option<Acknowledgements>,
+    /// That of `latest`.
+    has_timely_quorum: bool,
     readiness: BTreeMap<(ShardId, ValidatorId), Readiness>,
 }
 
@@ -67,6 +69,7 @@ impl AcknowledgementPool {
             next_aggregation: context.timers.now(),
             is_provisional: false,
             latest: None,
+            has_timely_quorum: false,
             readiness: BTreeMap::new(),
         }
     }
@@ -92,11 +95,7 @@ impl AcknowledgementPool {
 
     /// Returns whether a quorum has arrived but is not aggregated yet.
     pub fn is_quorum_pending(&self, chain: &HeightContext) -> bool {
-        let quorum_stake = chain.head.validators().quorum_stake();
-        let lacks_quorum = |latest: &Acknowledgements| {
-            latest.sum_timely_stake(chain.head.validators()) < quorum_stake
-        };
-        self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
+        self.tally.weight() >= chain.head.validators().quorum_stake() && !self.has_timely_quorum
     }
 
     /// Returns whether an aggregate exists, and no quorum waits for a newer one.
@@ -186,24 +185,27 @@ impl AcknowledgementPool {
                 late: Bitmap::from_indexes(validator_count, late.iter().map(|id| id.as_index())),
             };
             self.timely_signers.retain(|signer| self.tally.has_share(signer.id));
-            let topology = context.chain.head.topology();
+            let (duties, topology) = (context.chain.head.duties(), context.chain.head.topology());
+            let running_stake = duties.sum_running_stake(&build_record(&[]).aggregate.signers);
             let stakes = (0..topology.region_count()).map(|index| topology.get_region_stake(index));
-            self.slow_signers = list_slow_signers(&self.timely_signers, &Vec::from_iter(stakes));
+            self.slow_signers =
+                list_slow_signers(&self.timely_signers, &Vec::from_iter(stakes), running_stake);
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
             let record = build_record(
                 &[&self.late_signers[..], &self.stalling_signers, &self.slow_signers].concat(),
             );
-            let has_quorum = record.sum_timely_stake(context.chain.head.validators())
-                >= context.chain.head.validators().quorum_stake();
             // Which of the stalling signers arrive late is then a matter of chance.
             let mut late = self.late_signers.clone();
             late.retain(|id| !self.stalling_signers.contains(id));
-            self.latest = Some(match (self.is_provisional, has_quorum) {
-                (true, _) => build_record(&verified.signers),
-                (false, true) => record,
-                (false, false) => build_record(&late),
-            });
+            let latest = self.latest.insert(
+                match (self.is_provisional, duties.has_timely_quorum(&record)) {
+                    (true, _) => build_record(&verified.signers),
+                    (false, true) => record,
+                    (false, false) => build_record(&late),
+                },
+            );
+            self.has_timely_quorum = duties.has_timely_quorum(latest);
         }
     }
 }

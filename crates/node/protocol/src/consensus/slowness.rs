@@ -23,7 +23,7 @@ const THRESHOLDS: [(f64, f64); 2] = [(1.25, 9.0), (1.1, 5.0)];
 /// The bounds on the share of a region's stake that may be slow. The rest takes over its relaying.
 const MIN_SLOW_SHARE: f64 = 0.15;
 const MAX_SLOW_SHARE: f64 = 0.45;
-/// The share of all stake that stays timely. A block counts misses only with a timely quorum.
+/// The share of the running stake that stays timely. A block counts misses only with a timely quorum.
 const MIN_TIMELY_SHARE: f64 = 0.7;
 
 /// What a validator says about its speed when it acknowledges a block. Release 0.4.0 decodes only
@@ -77,8 +77,12 @@ pub(super) struct Signer {
 }
 
 /// Returns those of the timely `signers` that are slow, the slowest first.
-pub(super) fn list_slow_signers(signers: &[Signer], region_stakes: &[u64]) -> Vec<ValidatorId> {
-    let total_stake = region_stakes.iter().sum::<u64>() as f64;
+pub(super) fn list_slow_signers(
+    signers: &[Signer],
+    region_stakes: &[u64],
+    running_stake: u64,
+) -> Vec<ValidatorId> {
+    let running_stake = running_stake as f64;
     let mut timely_stake: f64 = signers.iter().map(|signer| signer.stake as f64).sum();
     let mut reports = Vec::from_iter(
         signers.iter().filter_map(|signer| Some((signer.report.find_latency_units()?, signer))),
@@ -87,7 +91,7 @@ pub(super) fn list_slow_signers(signers: &[Signer], region_stakes: &[u64]) -> Ve
     let mut faster_stake = 0.0;
     let median = reports.iter().find_map(|&(units, signer)| {
         faster_stake += signer.stake as f64;
-        (faster_stake > total_stake / 2.0).then_some(f64::from(units))
+        (faster_stake > running_stake / 2.0).then_some(f64::from(units))
     });
     let Some(median) = median else { return Vec::new() };
     let (mut slow_signers, mut slow_stakes) = (Vec::new(), vec![0.0; region_stakes.len()]);
@@ -99,7 +103,7 @@ pub(super) fn list_slow_signers(signers: &[Signer], region_stakes: &[u64]) -> Ve
         let slow_stake = &mut slow_stakes[signer.region_index];
         if units > median * factor + margin
             && *slow_stake + stake <= max_share * region_stakes[signer.region_index] as f64
-            && timely_stake - stake >= MIN_TIMELY_SHARE * total_stake
+            && timely_stake - stake >= MIN_TIMELY_SHARE * running_stake
         {
             *slow_stake += stake;
             timely_stake -= stake;
@@ -119,15 +123,17 @@ mod tests {
     fn slow_signers_exceed_the_median_and_leave_a_timely_quorum() {
         // Each of 20 validators has 5% of stake, in two alternating regions. The others report 20, and a
         // negative latency is that of an absent validator.
-        for (latencies, signer_count, expected) in [
-            (&[34, 35][..], 20, &[1][..]),
-            (&[-27, -28], 20, &[1]),
-            (&[35, 20, 36], 20, &[2]),
-            (&[91, 20, 92, 20, 93, 20, 94, 20, 95], 20, &[8, 6, 4, 2]),
-            (&[91, 92, 93, 94], 17, &[3, 2, 1]),
-            (&[90], 14, &[]),
-            (&[0; 6], 20, &[]),
-            (&[90; 20], 20, &[]),
+        for (latencies, signer_count, running_stake, expected) in [
+            (&[34, 35][..], 20, 100, &[1][..]),
+            (&[-27, -28], 20, 100, &[1]),
+            (&[35, 20, 36], 20, 100, &[2]),
+            (&[91, 20, 92, 20, 93, 20, 94, 20, 95], 20, 100, &[8, 6, 4, 2]),
+            (&[91, 92, 93, 94], 17, 100, &[3, 2, 1]),
+            (&[90], 14, 100, &[]),
+            (&[91, 92, 93], 15, 100, &[2]),
+            (&[91, 92, 93], 15, 75, &[2, 1, 0]),
+            (&[0; 6], 20, 100, &[]),
+            (&[90; 20], 20, 100, &[]),
         ] {
             let all_latencies = latencies.iter().chain(std::iter::repeat(&20));
             let signers = Vec::from_iter((0..signer_count).zip(all_latencies).map(
@@ -139,8 +145,9 @@ mod tests {
                     report: SpeedReport(units.unsigned_abs() + SpeedReport::FIRST_LATENCY),
                 },
             ));
-            let slow =
-                Vec::from_iter(list_slow_signers(&signers, &[50, 50]).into_iter().map(|id| id.0));
+            let slow = Vec::from_iter(
+                list_slow_signers(&signers, &[50, 50], running_stake).into_iter().map(|id| id.0),
+            );
             assert_eq!(slow, expected, "latencies={latencies:?}");
         }
     }
@@ -159,7 +166,7 @@ mod tests {
                         + id.checked_sub(33).map_or(0, |index| 20 + honest_step * index),
                 ),
             }));
-            assert_eq!(list_slow_signers(&signers, &[100]).len(), expected_slow_count);
+            assert_eq!(list_slow_signers(&signers, &[100], 100).len(), expected_slow_count);
         }
     }
 
