@@ -5,7 +5,8 @@
 //! validator that nearly all of its certificates lack is *silent*: stopped, slow or withholding.
 //!
 //! A member that misses a certificate although its committee had to grow was not merely among the
-//! slowest. It is silent at once, unless most chunks were already late, as they are under overload.
+//! slowest. It is silent at once, unless it has signed another certificate of that block, or most chunks
+//! were already late, as they are under overload.
 //!
 //! A validator that withholds only some endorsements looks like a distant one. What shows it is that
 //! certificates lack more seats than the silent and the absent validators explain.
@@ -87,6 +88,7 @@ impl EndorsementHistory {
         // A full committee may have members that were sent no witness.
         let is_drawn =
             |chunk: &&IncludedChunk| chunk.committee != FULL_COMMITTEE_SIZE.seat_count.into();
+        let (mut signers, mut replaced) = (BTreeSet::new(), BTreeSet::new());
         for chunk in block.body.chunks.iter().filter(is_drawn) {
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
             let Some(duties) = parent.find_duties(height) else { continue };
@@ -104,6 +106,7 @@ impl EndorsementHistory {
                     // An aggregator signs its own certificate without sending an endorsement.
                     if !(has_signed && aggregators.contains(&id)) {
                         self.record_member(id, has_signed);
+                        signers.extend(has_signed.then_some(id));
                     }
                     is_counted[id.as_index()] = has_signed || !silent.contains(&id);
                 }
@@ -120,11 +123,14 @@ impl EndorsementHistory {
                 let first = committee.take_prefix(first);
                 for (index, id) in first.iter_validators().enumerate() {
                     if is_counted[id.as_index()] && !chunk.endorsements.signers.contains(index) {
-                        let miss_rate = &mut self.miss_rates[id.as_index()];
-                        *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
+                        replaced.insert(id);
                     }
                 }
             }
+        }
+        for id in replaced.difference(&signers) {
+            let miss_rate = &mut self.miss_rates[id.as_index()];
+            *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
         }
         if 2 * block.body.count_timely_chunks() >= usize::from(parent.spec().shard_count()) {
             self.unloaded_height = block.header.height;
