@@ -7,6 +7,8 @@
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
 //!   if up to a fifth of them fail, or the second time a third.
+//! - A wait beyond 1.5 times that time would leave added members too little of it before the chunk's own
+//!   block closes: The wait ends then, unless the network is loaded.
 //! - Half of the seats took over 360 ms: The network is loaded, so many missing members are probably behind
 //!   the same queue, and every other shard would grow too. The wait rises with the missing share, as
 //!   long as both growths still fit.
@@ -117,18 +119,27 @@ impl Growth {
         expiry.saturating_sub(self.majority_latency.unwrap_or_default().mul_f64(factor))
     }
 
-    /// Returns when the latest recipients count as failed. No block may include the chunk after `expiry`.
-    fn get_deadline(&self, timers: &Timers, expiry: Duration) -> Option<Duration> {
+    /// Returns when the latest recipients count as failed. The chunk's own block closes at `closing_time`,
+    /// and the last one that may include it at `expiry`.
+    fn get_deadline(
+        &self,
+        timers: &Timers,
+        closing_time: Duration,
+        expiry: Duration,
+    ) -> Option<Duration> {
         let latency = self.majority_latency?;
         let compute_deadline = |factor| {
             self.sent_at + latency.mul_f64(factor).max(latency + timers.scale_ms(MIN_EXTRA_TIME_MS))
         };
         let gap_end = self.endorsed.1 + timers.scale_ms(MAX_GAP_MS).max(latency / MAX_GAP_DIVISOR);
-        let deadline =
-            gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(compute_deadline(TIMEOUT_FACTOR));
+        let earliest = compute_deadline(TIMEOUT_FACTOR);
+        let deadline = gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(earliest);
         let wait =
             self.get_queueing_time(timers).mul_f64(self.missing_share * QUEUEING_WAIT_FACTOR);
-        Some(deadline.max((deadline + wait).min(self.get_last_chance(expiry))))
+        let deadline = deadline.max((deadline + wait).min(self.get_last_chance(expiry)));
+        let last_timely = closing_time.saturating_sub(latency);
+        let may_be_timely = earliest <= last_timely && self.get_queueing_time(timers).is_zero();
+        Some(if may_be_timely { deadline.min(last_timely) } else { deadline })
     }
 
     /// Replaces `recipients` by further ones and returns true, once those are needed.
@@ -176,7 +187,7 @@ impl Growth {
             }
         }
         if self
-            .get_deadline(timers, height.get_expiry())
+            .get_deadline(timers, height.get_deadline(), height.get_expiry())
             .is_none_or(|deadline| timers.poll_deadline(deadline).is_pending())
         {
             return false;
@@ -256,4 +267,34 @@ fn find_grown_committee(
     let committees = duties.iter_longest_committees(shard).filter_map(shorten_committee);
     committees
         .min_by_key(|committee| committee.iter_validators().filter(|&id| is_candidate(id)).count())
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_kernel::Now;
+
+    use super::*;
+
+    #[test]
+    fn trickling_endorsements_delay_growth_only_while_it_stays_timely() {
+        let from_ms = Duration::from_millis;
+        let timers = Timers::new(Now { monotonic: Duration::ZERO, unix_ms: 0 }, 1000);
+        // Half of the seats took 250 ms, so recipients get 410 to 625 ms. The latest endorsed at 500 ms.
+        let growth = Growth {
+            started_at: Duration::ZERO,
+            prefetch_time: Duration::ZERO,
+            served: BTreeSet::new(),
+            sent_at: Duration::ZERO,
+            majority_latency: Some(from_ms(250)),
+            endorsed: (60, from_ms(500)),
+            missing_share: 0.1,
+            silent_region_count: 0,
+            step_count: 0,
+        };
+        for (closing_ms, expected_ms) in [(900, 600), (750, 500), (660, 410), (659, 600)] {
+            let actual =
+                growth.get_deadline(&timers, from_ms(closing_ms), from_ms(closing_ms + 2000));
+            assert_eq!(actual, Some(from_ms(expected_ms)), "closing_ms {closing_ms}");
+        }
+    }
 }
