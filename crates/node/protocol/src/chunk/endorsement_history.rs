@@ -81,7 +81,7 @@ impl EndorsementHistory {
         is_reachable: impl Fn(ValidatorId) -> bool,
     ) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
-        let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
+        let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor(false));
         let record = find_timely_record(parent.duties(), block);
         let first_height = block.header.height.saturating_sub(LATE_SIGNER_BLOCKS - 1);
         self.late_signers.retain(|_, height| *height >= first_height);
@@ -167,13 +167,14 @@ impl EndorsementHistory {
         self.spare_factors.push_front(if is_optional { 0.0 } else { spare_factor });
     }
 
-    /// Returns the spare factor that has sufficed for most recent chunks.
-    pub fn estimate_spare_factor(&self) -> f64 {
+    /// Returns the spare factor that has sufficed for most recent chunks. Early certificates raise it
+    /// unless `has_outage`: they may be due to a long lead, and each spare seat then costs more copies.
+    pub fn estimate_spare_factor(&self, has_outage: bool) -> f64 {
         let mut factors = Vec::from(self.spare_factors.clone());
         factors.resize(SPARE_SAMPLE_COUNT, 0.0);
         factors.sort_unstable_by(f64::total_cmp);
         let factor = factors[SPARE_SAMPLE_COUNT * SPARE_PERCENTILE / 100];
-        let is_unloaded = self.early_block_count >= MIN_EARLY_BLOCK_COUNT;
+        let is_unloaded = self.early_block_count >= MIN_EARLY_BLOCK_COUNT && !has_outage;
         let unloaded_factor = if is_unloaded { self.unloaded_spare_factor } else { 0.0 };
         (SPARE_DISCOUNT * factor)
             .max(unloaded_factor)
@@ -202,7 +203,7 @@ mod tests {
             let mut history = EndorsementHistory { min_spare_factor: 1.0, ..Default::default() };
             (0..100).for_each(|_| history.record_spare_factor(Height(1), 1.2));
             (0..high_count).for_each(|_| history.record_spare_factor(Height(1), high_factor));
-            assert_eq!(history.estimate_spare_factor(), expected, "high_count {high_count}");
+            assert_eq!(history.estimate_spare_factor(false), expected, "high_count {high_count}");
         }
     }
 
@@ -217,10 +218,18 @@ mod tests {
                     (0..64).for_each(|_| history.record_spare_factor(Height(height), used_factor));
                 }
                 history.record_timing(Height(height), height < 6);
-                history.estimate_spare_factor()
+                history.estimate_spare_factor(false)
             });
             assert_eq!(actual, expected, "used_factor {used_factor}");
         }
+    }
+
+    #[test]
+    fn outage_ends_the_additional_spare_seats_at_once() {
+        let mut history = EndorsementHistory::new(&ProtocolConfig::default());
+        (1..=4).for_each(|height| history.record_timing(Height(height), true));
+        let actual = [false, true].map(|has_outage| history.estimate_spare_factor(has_outage));
+        assert_eq!(actual, [0.7, 0.3]);
     }
 
     #[test]
