@@ -104,13 +104,27 @@ pub(super) fn find_timely_record<'a>(
     record.filter(|record| duties.has_timely_quorum(record))
 }
 
+/// Returns the latest acknowledgements that have a timely quorum, newest first.
+fn list_recent_records(chain: &HeightContext) -> Vec<&Acknowledgements> {
+    let blocks = chain.recent_blocks.iter().rev().take(SUSPECT_RECORD_COUNT);
+    blocks
+        .filter_map(|recent| find_timely_record(&recent.duties, &recent.finalized.block))
+        .collect()
+}
+
+/// Returns the validators that have signed neither of the two latest acknowledgements. One proposer
+/// could leave out a third of them.
+pub(super) fn list_stopped(chain: &HeightContext) -> Vec<ValidatorId> {
+    let [first, second, ..] = list_recent_records(chain)[..] else { return Vec::new() };
+    let is_stopped = |id: &ValidatorId| {
+        [first, second].iter().all(|record| !record.aggregate.signers.contains(id.as_index()))
+    };
+    chain.head.validators().iter_validators().filter(is_stopped).collect()
+}
+
 /// Returns the validators that are absent, or missing from the latest acknowledgements.
 pub(super) fn list_suspects(chain: &HeightContext) -> BTreeSet<ValidatorId> {
-    let validators = chain.head.validators();
-    let blocks = chain.recent_blocks.iter().rev().take(SUSPECT_RECORD_COUNT);
-    let records = Vec::from_iter(
-        blocks.filter_map(|recent| find_timely_record(&recent.duties, &recent.finalized.block)),
-    );
+    let (validators, records) = (chain.head.validators(), list_recent_records(chain));
     let is_suspect = |&id: &ValidatorId| {
         !chain.head.following_duties().is_present(id)
             || records.iter().any(|record| !record.is_timely(id.as_index()))

@@ -4,6 +4,9 @@
 //! During the previous height, a producer therefore probes its committee, and a backup probes the
 //! producer. A false takeover costs the work of one chunk: a proposer ignores a
 //! backup if it has the producer's timely acknowledgement.
+//!
+//! The backup produces the next chunk, whose first segment may leave before the verdicts about its members.
+//! It therefore also probes the validators that have stopped acknowledging.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -13,11 +16,13 @@ use basalt_types::ShardId;
 use basalt_witness::list_candidate_relays;
 
 use super::ChunkSource;
-use super::recipients::{choose_recipients, find_timely_record, list_suspects};
+use super::recipients::{choose_recipients, find_timely_record, list_stopped, list_suspects};
 use crate::context::Context;
 
 /// The time from the start of the previous height to the probes. It leaves them time for a verdict.
 const PROBE_DELAY_MS: u32 = 200;
+/// If the chunk's lead and the queueing delay together exceed this, the probes leave that much sooner.
+const PROBE_SLACK_MS: u32 = 400;
 
 struct UpcomingHeight {
     duties: Arc<Duties>,
@@ -52,24 +57,23 @@ impl TurnProbes {
         let Some(own_id) = context.chain.validator_id() else { return };
         for UpcomingHeight { duties, probe_time, probed_shards, probed_producers } in &mut self.0 {
             for (&shard, source) in sources.iter_mut() {
-                if !duties.may_produce(own_id, shard)
-                    || probed_shards.contains(&shard)
-                    || context.timers.poll_deadline(*probe_time).is_pending()
-                {
+                if !duties.may_produce(own_id, shard) || probed_shards.contains(&shard) {
+                    continue;
+                }
+                let plan = source.planner().plan();
+                let delay = plan.lead_time + context.peers.reachability.get_queueing_delay();
+                let excess = delay.saturating_sub(context.timers.scale_ms(PROBE_SLACK_MS));
+                if context.timers.poll_deadline(probe_time.saturating_sub(excess)).is_pending() {
                     continue;
                 }
                 let producer = duties.get_chunk_producer(shard);
                 if producer == own_id || should_take_over(context, duties, shard) {
                     probed_shards.insert(shard);
-                    probe_recipients(
-                        context,
-                        duties,
-                        shard,
-                        source.planner().plan().expected_bytes,
-                    );
+                    probe_recipients(context, duties, shard, plan.expected_bytes);
                 } else if probed_producers.insert(shard) {
                     // A later probe would queue behind this height's witnesses, and cause false takeovers.
                     context.probe_peer(producer);
+                    probe_stopped(context);
                 }
             }
         }
@@ -89,6 +93,16 @@ pub(super) fn should_take_over(context: &Context, duties: &Duties, shard: ShardI
     duties.find_backup_producer(shard).is_some_and(|id| Some(id) == chain.validator_id())
         && !duties.is_switch_height()
         && (reachability.is_silent(producer) || (!reachability.is_timely(producer) && was_late()))
+}
+
+/// Probes the stopped validators, except those whose regions are silent anyway.
+fn probe_stopped(context: &mut Context) {
+    for peer in list_stopped(&context.chain) {
+        let region_index = context.chain.head.topology().get_region_index(peer);
+        if !context.peers.reachability.is_region_silent(region_index) {
+            context.probe_peer(peer);
+        }
+    }
 }
 
 /// Probes the likely members, and the suspects among the relays and the further members.
