@@ -595,22 +595,28 @@ fn full_shard_grants_each_sender_its_guaranteed_holds() {
 
 #[test]
 fn keeps_half_of_a_shards_holds_for_senders_with_few() {
-    let heavy_count = u64::from(MAX_SHARD_HOLDS) / 2 / MAX_SENDER_HOLDS as u64;
-    let config = TestConfig { shard_count: 2, accounts_per_shard: 1024, ..Default::default() };
-    let fixture = TestLedger::from_version(&config, ProtocolVersion::V5);
-    let mut fixture = add_holds(fixture, heavy_count, MAX_SENDER_HOLDS as u64);
-    assert_eq!(
-        fill_holds(&mut fixture, AccountId(2 * heavy_count), 20),
-        MAX_CONGESTED_SENDER_HOLDS
-    );
+    for (version, last_outcome, expected_count) in [
+        (ProtocolVersion::V5, Outcome::Declined(DeclineReason::TooManyHolds), MAX_SHARD_HOLDS),
+        (ProtocolVersion::V6, APPLIED, MAX_SHARD_HOLDS + 1),
+    ] {
+        let heavy_count = u64::from(MAX_SHARD_HOLDS) / 2 / MAX_SENDER_HOLDS as u64;
+        let config = TestConfig { shard_count: 2, accounts_per_shard: 1024, ..Default::default() };
+        let fixture = TestLedger::from_version(&config, version);
+        let mut fixture = add_holds(fixture, heavy_count, MAX_SENDER_HOLDS as u64);
+        assert_eq!(
+            fill_holds(&mut fixture, AccountId(2 * heavy_count), 20),
+            MAX_CONGESTED_SENDER_HOLDS
+        );
 
-    set_hold_count(&mut fixture, MAX_SHARD_HOLDS - 1);
-    let terms = build_hold(&[(2000, MERCHANT.0, 0, 1)], SETTLER, EXPIRY_MS);
-    let candidates = [0, 1].map(|number| sign(&fixture, AccountId(2000), number, terms.clone()));
-    let witness = fixture.build_chunk(ShardId(0), &candidates, usize::MAX).witness;
-    let chunk = validate_witness(&fixture.context, &witness).unwrap();
-    assert_eq!(chunk.body.outcomes, [APPLIED, Outcome::Declined(DeclineReason::TooManyHolds)]);
-    assert_eq!(chunk.header.hold_count, MAX_SHARD_HOLDS);
+        set_hold_count(&mut fixture, MAX_SHARD_HOLDS - 1);
+        let terms = build_hold(&[(2000, MERCHANT.0, 0, 1)], SETTLER, EXPIRY_MS);
+        let candidates =
+            [0, 1].map(|number| sign(&fixture, AccountId(2000), number, terms.clone()));
+        let witness = fixture.build_chunk(ShardId(0), &candidates, usize::MAX).witness;
+        let chunk = validate_witness(&fixture.context, &witness).unwrap();
+        assert_eq!(chunk.body.outcomes, [APPLIED, last_outcome]);
+        assert_eq!(chunk.header.hold_count, expected_count);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat, ProtocolConfig};
-use basalt_sim::{Attack, BlockRecord, Scenario, Simulation, Violation};
+use basalt_sim::{Attack, BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{PeerId, ShardId};
 use rayon::prelude::*;
 
@@ -69,6 +69,25 @@ fn deltas_have_under_half_of_the_witness_bytes_unless_prefetch_is_off() -> TestR
         assert_eq!(2 * payload_bytes < witness_bytes, prefetch);
         Ok(())
     })
+}
+
+/// A first segment leaves before its producer's probes of the members are overdue.
+#[test]
+fn first_segments_leave_out_stopped_validators() -> TestResult {
+    let mut simulation = start_network(40, true)?;
+    let stopped = Vec::from_iter((0..40).step_by(9).map(PeerId));
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), stopped.clone(), 60 * SECOND);
+    finalize_blocks(&mut simulation, 6)?;
+    let manifests = collect_manifests(&mut simulation, BLOCK_COUNT, |_| false)?;
+    let mut segment_count = 0;
+    for manifest in manifests.iter().filter(|manifest| is_segment(manifest)) {
+        let grandparent = &simulation.blocks()[manifest.height.0 as usize - 3].head;
+        let recipients = manifest.find_recipients(grandparent.following_duties()).unwrap();
+        assert_eq!(recipients.into_iter().find(|&id| stopped.contains(&id.into())), None);
+        segment_count += 1;
+    }
+    assert!(segment_count > 0);
+    Ok(())
 }
 
 #[test]
