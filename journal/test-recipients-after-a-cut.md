@@ -21,3 +21,6 @@ The old test had no such check, although the counts during a cut, about 39, are 
 Version 5 shows that too. Its cause was not traced.
 
 **Cost.** The test simulates about three times as many blocks.
+
+**Restored.** The excess was the optional spare seats, which cost more copies while a region is left out. Producers [no longer add them](members-in-an-outage.md) during an outage, so the limit of 10% applies to each cut again.
+The 40 cuts of seeds 1 to 5 have 34 to 37 recipients.

@@ -44,9 +44,6 @@ fn cut_region_costs_no_shard_two_blocks_in_a_row_and_leaves_no_long_committees()
     for (blocks_inbound, phase_ms) in [(true, 0), (false, 400)] {
         let mut simulation = start_network()?;
         finalize_blocks(&mut simulation, 2)?;
-        // The fifth block after a cut may still leave out the region, so its committees depend on the
-        // draw. The limit applies to the mean of one cut per region.
-        let mut later_counts = Vec::new();
         for region_index in 0..4 {
             simulation.run_for(Duration::from_millis(phase_ms))?;
             let kind = FaultKind::Partition { blocks_inbound, blocks_outbound: true };
@@ -62,14 +59,12 @@ fn cut_region_costs_no_shard_two_blocks_in_a_row_and_leaves_no_long_committees()
 
             simulation.run_for(end_time.saturating_sub(simulation.now()))?;
             finalize_blocks(&mut simulation, 4)?;
-            later_counts.push(count_recipients(&mut simulation)?);
+            let later_count = count_recipients(&mut simulation)?;
+            assert!(10 * later_count <= 11 * healthy_count, "{healthy_count}, then {later_count}");
             let final_count = count_recipients(&mut simulation)?;
             let max_count = if region_index == 0 { healthy_count } else { 11 * healthy_count / 10 };
             assert!(final_count <= max_count, "{healthy_count}, finally {final_count}");
         }
-        println!("phase_ms {phase_ms}: {healthy_count}, then {later_counts:?}");
-        let later_sum: usize = later_counts.iter().sum();
-        assert!(10 * later_sum <= 11 * healthy_count * later_counts.len(), "phase_ms {phase_ms}");
     }
     Ok(())
 }
