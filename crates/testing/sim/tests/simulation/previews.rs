@@ -4,28 +4,27 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{Scenario, Simulation, Violation, derive_network_key};
-use basalt_types::{BlsSignature, PeerId, Round, ShardId};
+use basalt_types::{BlsSignature, Height, Round, ShardId};
 
 use crate::support::*;
 
 const SHARD_COUNT: u16 = 17;
 const VERIFICATION_TIME: Duration = Duration::from_millis(400);
 
-/// Returns a network in which every validator has the latest block.
-fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
+/// Returns a network, and the first height whose chunks cannot have been sent yet.
+fn start_network(validator_count: usize) -> Result<(Simulation, Height), Violation> {
     let mut scenario = Scenario::new(get_seed(), validator_count, SHARD_COUNT);
     scenario.workload.requests_per_second = 0;
     scenario.hardware.block_verification_time = VERIFICATION_TIME;
     let mut simulation = start_simulation(scenario)?;
-    finalize_blocks(&mut simulation, 5)?;
-    simulation.run_for(SECOND / 5)?;
-    Ok(simulation)
+    let height = finalize_blocks(&mut simulation, 3)?[2].head.following_duties().height();
+    Ok((simulation, height))
 }
 
 /// Returns whether `message` is an endorsement of the last shard. Without those, a proposer waits until its deadline.
-fn is_last_endorsement(message: &Message) -> bool {
-    matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { shard, .. })
-        if *shard == ShardId(SHARD_COUNT - 1))
+fn is_last_endorsement(message: &Message, height: Height) -> bool {
+    matches!(message, Message::AtHeight(at, HeightMessage::Endorsement { shard, .. })
+        if *at == height && *shard == ShardId(SHARD_COUNT - 1))
 }
 
 #[test]
@@ -33,15 +32,15 @@ fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult 
     // The smaller network has no relays.
     for validator_count in [32, 64] {
         let measure_latency = |has_previews: bool| -> Result<Duration, Violation> {
-            let mut simulation = start_network(validator_count)?;
+            let (mut simulation, height) = start_network(validator_count)?;
             simulation.set_interceptor(build_filter(move |_, _, message| {
                 let is_preview =
                     matches!(message, Message::AtHeight(_, HeightMessage::Preview { .. }));
-                (!is_last_endorsement(message) && (has_previews || !is_preview))
+                (!is_last_endorsement(message, height) && (has_previews || !is_preview))
                     .then_some(Duration::ZERO)
             }));
-            let start = simulation.get_height_start(PeerId(0)).unwrap();
-            Ok(finalize_blocks(&mut simulation, 1)?[0].finalized_at - start)
+            let start = simulation.now();
+            Ok(finalize_blocks(&mut simulation, 2)?[1].finalized_at - start)
         };
         let [with, without] = [measure_latency(true)?, measure_latency(false)?];
         assert!(with + VERIFICATION_TIME / 4 < without, "{validator_count}: {with:?}, {without:?}");
@@ -53,9 +52,9 @@ fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult 
 fn only_the_signatures_in_the_block_decide_whether_it_is_valid() -> TestResult {
     const FORGED: BlsSignature = BlsSignature([0; 48]);
     for (forges_preview, forges_block) in [(true, false), (false, true), (true, true)] {
-        let mut simulation = start_network(32)?;
+        let (mut simulation, height) = start_network(32)?;
         let head = simulation.head().clone();
-        let (height, proposer) = (head.height().next(), head.duties().get_proposer(Round(0)));
+        let proposer = head.following_duties().get_proposer(Round(0));
         let (key, domain) = (derive_network_key(proposer), *head.spec().signing_domain());
         let mut target = None;
         simulation.set_interceptor(Some(Box::new(move |from, _, message| {
@@ -85,9 +84,11 @@ fn only_the_signatures_in_the_block_decide_whether_it_is_valid() -> TestResult {
                 }
                 _ => {}
             }
-            Vec::from_iter((!is_last_endorsement(&message)).then_some((Duration::ZERO, message)))
+            Vec::from_iter(
+                (!is_last_endorsement(&message, height)).then_some((Duration::ZERO, message)),
+            )
         })));
-        let finalized = &finalize_blocks(&mut simulation, 1)?[0].finalized;
+        let finalized = &finalize_blocks(&mut simulation, 2)?[1].finalized;
         assert_eq!(
             finalized.commit.round > Round(0),
             forges_block,
