@@ -178,17 +178,16 @@ impl Consensus {
             return;
         }
         let digest = preview.compute_digest(head.spec().signing_domain(), context.chain.height());
-        let is_signed =
-            head.validators().get_validator(proposer).network_key.verify(&digest, &signature);
+        if !head.validators().get_validator(proposer).network_key.verify(&digest, &signature) {
+            return context.ban_peer(from, "preview with an invalid signature");
+        }
+        previews.signatures.push(signature);
+        previews.claim_count += size;
         let claims = (preview.certificates.iter()).map(|(digest, aggregate)| {
             head.validators().build_digest_claim(*digest, aggregate).ok()
         });
-        // An honest relay forwards only what it has accepted.
-        let Some(claims) = is_signed.then(|| claims.collect::<Option<Vec<_>>>()).flatten() else {
-            return context.ban_peer(from, "preview with an invalid signature or signer");
-        };
-        previews.signatures.push(signature);
-        previews.claim_count += size;
+        // A late chunk of the previous epoch may have a retired signer, so this is no fault.
+        let Some(claims) = claims.collect::<Option<Vec<_>>>() else { return };
         let batch_size = size.div_ceil(size.div_ceil(MAX_BATCH_SIZE));
         previews.unverified.extend(claims.chunks(batch_size).map(|claims| Batch(claims.to_vec())));
         if from == proposer && !is_sent_directly(&context.chain) {
