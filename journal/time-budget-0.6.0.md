@@ -49,3 +49,8 @@ At 100,000/s, a chunk of two blocks' transfers takes 1,270 ms to its certificate
 The network threads run for 755 ms a second, and wait for a core for 1,572 ms.
 
 The overload case then ran beside a steady 25,000/s, whose refused transfers were a backlog of their own. It therefore says little about the drain, and the case now starts its load when the overload ends.
+
+## Questions for the ninth full run
+
+The simulator and the trace disagree about chunks that are built on their parent's proposal, and the simulator has neither tunnels nor the real scheduler. On one set of machines, what do those chunks, vote relays,
+the rules for hot shards, optional spare seats and a profile-guided build each gain? Does the backlog of an overload now end within 10 blocks?
