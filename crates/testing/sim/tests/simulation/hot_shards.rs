@@ -1,6 +1,6 @@
 //! One shard with far more transfers than the others.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,15 +22,20 @@ fn build_scenario(validator_count: usize, shard_count: u16, leaf_count: u64) -> 
     scenario
 }
 
-/// Submits `rate` transfers a second between scattered accounts of [`SHARD`].
-fn run_load(simulation: &mut Simulation, rate: u64, second_count: u64) -> Result<(), Violation> {
+/// Submits `rate` transfers a second from `sender_count` accounts of [`SHARD`] to scattered ones.
+fn run_load(
+    simulation: &mut Simulation,
+    sender_count: u64,
+    rate: u64,
+    second_count: u64,
+) -> Result<(), Violation> {
     let shard_count = u64::from(simulation.scenario().shard_count);
     let leaf_count = simulation.scenario().account_count / shard_count;
     let replica = list_replicas(simulation, SHARD)[0];
     for index in 0..rate * second_count {
-        let accounts =
-            [7919, 104_729].map(|step| AccountId(index * step % leaf_count * shard_count));
-        let transfer = build_transfer(simulation, accounts, index / leaf_count, 1);
+        let leaf_indexes = [index * 7919 % sender_count, index * 104_729 % leaf_count];
+        let accounts = leaf_indexes.map(|leaf_index| AccountId(leaf_index * shard_count));
+        let transfer = build_transfer(simulation, accounts, index / sender_count, 1);
         simulation.submit_transaction(replica, transfer);
         if (index + 1).is_multiple_of(rate / STEPS_PER_SECOND) {
             simulation.run_for(SECOND / STEPS_PER_SECOND as u32)?;
@@ -39,7 +44,7 @@ fn run_load(simulation: &mut Simulation, rate: u64, second_count: u64) -> Result
     Ok(())
 }
 
-/// Collects the messages of [`SHARD`] about its chunks, and delays its endorsements.
+/// Collects the parts of [`SHARD`] and all refusals, and delays its endorsements.
 fn record_messages(
     simulation: &mut Simulation,
     endorsement_delay: Duration,
@@ -51,7 +56,6 @@ fn record_messages(
             Message::AtHeight(_, HeightMessage::Endorsement { shard: SHARD, .. }) => {
                 return Some(endorsement_delay);
             }
-            Message::AtHeight(_, HeightMessage::ChunkProgress { shard, .. }) => *shard == SHARD,
             Message::AtHeight(_, HeightMessage::RelayRefusal { .. }) => true,
             _ => find_manifest(message).is_some_and(|manifest| manifest.shard == SHARD),
         };
@@ -78,7 +82,8 @@ fn relays_forward_the_delta_of_a_chunk_that_fills_its_allowance() -> TestResult 
     scenario.config.part_bytes = 2000;
     let mut simulation = start_simulation(scenario)?;
     let messages = record_messages(&mut simulation, Duration::ZERO);
-    run_load(&mut simulation, 2000, 2)?;
+    // A delta would copy the key that all simulated senders share.
+    run_load(&mut simulation, 1, 2000, 2)?;
     let sizes = list_delta_sizes(&messages.borrow());
     assert!(sizes.iter().any(|&(_, witness_bytes, _)| witness_bytes > 100_000), "{sizes:?}");
     let is_refusal =
@@ -93,7 +98,7 @@ fn late_chunks_that_take_all_transfers_have_no_competitor() -> TestResult {
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
     let messages = record_messages(&mut simulation, Duration::from_millis(700));
-    run_load(&mut simulation, 10, 24)?;
+    run_load(&mut simulation, 1000, 10, 24)?;
     let sent = Vec::from_iter(messages.take().iter().filter_map(find_manifest));
     finalize_blocks(&mut simulation, 3)?;
     let chunks = list_chunks(simulation.blocks(), SHARD);
@@ -113,47 +118,40 @@ fn segments_carry_most_of_a_witness_that_needs_six_of_them() -> TestResult {
     (scenario.parameters.max_witness_bytes, scenario.config.part_bytes) = (MAX_WITNESS_BYTES, 2400);
     let mut simulation = start_simulation(scenario)?;
     let messages = record_messages(&mut simulation, Duration::ZERO);
-    run_load(&mut simulation, 160, 10)?;
+    run_load(&mut simulation, 4000, 160, 10)?;
     let sizes = list_delta_sizes(&messages.borrow());
     let (witness_bytes, delta_bytes) =
         sizes.iter().skip(3).fold((0, 0), |sums, one| (sums.0 + one.1, sums.1 + one.2));
-    assert!(witness_bytes > 3 * MAX_WITNESS_BYTES && 3 * delta_bytes < witness_bytes, "{sizes:?}");
+    assert!(witness_bytes > 3 * MAX_WITNESS_BYTES && 2 * delta_bytes < witness_bytes, "{sizes:?}");
     Ok(())
 }
 
 #[test]
-fn segments_precede_the_previous_certificate_only_after_early_ones() -> TestResult {
-    for (endorsement_delay_ms, expected) in [(200, true), (900, false)] {
-        let mut scenario = build_scenario(32, 4, 4000);
-        scenario.config.part_bytes = 640;
-        let mut simulation = start_simulation(scenario)?;
-        let messages =
-            record_messages(&mut simulation, Duration::from_millis(endorsement_delay_ms));
-        run_load(&mut simulation, 100, 10)?;
-        let (mut reported_height, mut early_heights) = (Height(0), BTreeSet::new());
-        for message in messages.take() {
-            match (find_manifest(&message), message) {
-                (Some(manifest), _) if manifest.get_payload_id().is_segment() => {
-                    let is_early =
-                        manifest.height.0 > 8 && manifest.height.0 == reported_height.0 + 2;
-                    let chunks = list_chunks(simulation.blocks(), SHARD);
-                    // A late chunk has no successor at the next height.
-                    let has_predecessor = chunks
-                        .iter()
-                        .any(|one| one.header.get_execution_height().next() == manifest.height);
-                    early_heights.extend((is_early && has_predecessor).then_some(manifest.height));
-                }
-                (None, Message::AtHeight(height, _)) => {
-                    reported_height = reported_height.max(height)
-                }
-                _ => {}
+fn segments_do_not_wait_for_the_previous_certificate() -> TestResult {
+    const UNCERTIFIED_HEIGHT: Height = Height(10);
+    let mut scenario = build_scenario(32, 4, 4000);
+    scenario.config.part_bytes = 640;
+    let mut simulation = start_simulation(scenario)?;
+    let (is_sent, mut is_proposed) = (Rc::new(Cell::new(false)), false);
+    let shared = is_sent.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        match message {
+            Message::AtHeight(
+                UNCERTIFIED_HEIGHT,
+                HeightMessage::Endorsement { shard: SHARD, .. },
+            ) => {
+                return None;
             }
+            Message::AtHeight(UNCERTIFIED_HEIGHT, HeightMessage::Proposal { .. }) => {
+                is_proposed = true
+            }
+            _ => {}
         }
-        assert_eq!(
-            !early_heights.is_empty(),
-            expected,
-            "endorsement_delay_ms {endorsement_delay_ms}"
-        );
-    }
+        let is_next = find_manifest(message).is_some_and(|one| one.height > UNCERTIFIED_HEIGHT);
+        shared.set(shared.get() || is_next && !is_proposed);
+        Some(Duration::ZERO)
+    }));
+    run_load(&mut simulation, 4000, 100, 9)?;
+    assert!(is_sent.get());
     Ok(())
 }

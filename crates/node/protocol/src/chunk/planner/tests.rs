@@ -360,6 +360,21 @@ fn budget_of_a_hot_shard_grows_while_its_certificates_meet_the_target() {
 }
 
 #[test]
+fn segments_start_early_only_on_a_hot_shard_whose_block_has_early_certificates() {
+    for (factor, own_ms, common_ms, expected) in
+        [(4.0, 400, 400, true), (4.0, 401, 400, false), (4.0, 400, 401, false), (1.0, 0, 0, false)]
+    {
+        let [certified_after, common] = [own_ms, common_ms].map(Duration::from_millis);
+        let block = Observation {
+            certified_after,
+            certificate_delay: Some(common),
+            ..build_uneven_block(factor)
+        };
+        assert_eq!(TestPlanner::new().observe_block(block).starts_segments_early, expected);
+    }
+}
+
+#[test]
 fn few_operations_in_an_idle_network_are_not_hot() {
     let block = Observation { mean_operation_count: 0, ..build_block(MIN_SAMPLE_OPERATIONS, 500) };
     TestPlanner::with_idle_time().check_leads(&[(block, 200)]);
