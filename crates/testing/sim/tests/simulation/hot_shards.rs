@@ -129,7 +129,7 @@ fn segments_carry_most_of_a_witness_that_needs_six_of_them() -> TestResult {
 #[test]
 fn segments_do_not_wait_for_the_previous_certificate() -> TestResult {
     const UNCERTIFIED_HEIGHT: Height = Height(10);
-    let mut scenario = build_scenario(32, 4, 4000);
+    let mut scenario = build_scenario(32, 8, 4000);
     scenario.config.part_bytes = 640;
     let mut simulation = start_simulation(scenario)?;
     let (is_sent, mut is_proposed) = (Rc::new(Cell::new(false)), false);
