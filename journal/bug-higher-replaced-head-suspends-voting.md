@@ -9,6 +9,6 @@ no more, and a third of stake with that branch still halts the node. An observer
 
 **Rejected.** Ignoring observers, or waiting only for a time. If validators have really lost blocks, an observer may hold the only evidence, and they would then finalize those heights again.
 
-**What remains.** An observer that does not answer, or has pruned that height, still suspends the validators that admit it, until it is stopped and they restart.
+**What remains.** An observer that does not answer, or has pruned that height, still suspends the validators that admit it, until it is stopped and they restart. Expected to fail: `observer_that_never_shows_its_branch_does_not_suspend_voting`.
 
 **Test.** `higher_and_later_head_of_a_replaced_branch_does_not_suspend_voting`, now with the observer's three possible answers.

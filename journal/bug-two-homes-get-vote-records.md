@@ -19,7 +19,7 @@ record counts only for a key without one. A merge keeps a key's first marker, an
 
 **Attack on paper.** A key can still vote without its marker, after catching up with a running quorum, or join with a file that lacks its approval. Both need a quorum
 of other keys, so such unused markers hold under a third of stake, and count as old disks. Two separately approved files, each from other homes of the same
-keys, would still give two records: nothing offline connects them.
+keys, would still give two records: nothing offline connects them. Expected to fail: `separately_approved_files_give_one_key_only_one_empty_vote_record`.
 
 **Cost.** Approvals in complete spares now start no chain in the real homes. The operators join in the spares, or propose again. 0.5.0 refuses the file's new field.
 

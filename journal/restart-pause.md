@@ -41,7 +41,9 @@ no race and no deadline, and it ends by itself. `--pause-blocks 0` turns both ru
 - Data that leaves the kept chain below H adds nothing, because the kept chain may have changed those keys again.
 - Freezes are not in the list: a replica that skips to a snapshot could not tell a repeated and lifted freeze from a missing one.
 
-**What remains.** A rotation that no surviving disk shows, on an account that cannot be frozen: the old key is then all that the chain can know. An undone change of the controllers. Cases 1 and 2 on a chain of version 5.
+`bug-replaced-keys-incomplete.md` has later corrections of this rule.
+
+**What remains.** A rotation that no surviving disk shows, on an account that cannot be frozen: the old key is then all that the chain can know. Cases 1 and 2 on a chain of version 5.
 
 **Cost.** The ledger state of version 6 has 4 more bytes, and 10 for each paused shard. A shard that has been idle since a restart pauses again after an outage of 30 s.
 

@@ -5,7 +5,8 @@ use std::{net::Ipv6Addr, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use basalt_config::Home;
 use basalt_files::{
-    KeySeed, create_directory, read_genesis, read_spec, write_json, write_trust_confirmation,
+    KeySeed, ReplacedKeysFile, create_directory, read_genesis, read_spec, write_json,
+    write_trust_confirmation,
 };
 use basalt_genesis::Host;
 use basalt_node::AddressBook;
@@ -144,6 +145,14 @@ pub fn parse_region<'a>(
         );
     }
     Ok(name)
+}
+
+/// Gives the home of `genesis_path` the replaced keys beside `source_path`, unless it has its own list.
+pub fn copy_replaced_keys(source_path: &Path, genesis_path: &Path) -> Result<()> {
+    if ReplacedKeysFile::read(genesis_path)?.undone.is_empty() {
+        ReplacedKeysFile::read(source_path)?.write(genesis_path)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use clap::Args;
 
 use super::{bundle::Bundle, descriptor::split_address};
 use crate::{
-    home_setup::{install_genesis, open_store, save_address_records},
+    home_setup::{copy_replaced_keys, install_genesis, open_store, save_address_records},
     opening_copy::install_opening_state,
     output::print_line,
 };
@@ -65,6 +65,7 @@ impl JoinOptions {
         let (home, bundle) = (self.get_home(), self.get_bundle());
         install_genesis(&home.genesis_path(), spec)?;
         save_epochs(&home.genesis_path(), spec)?;
+        copy_replaced_keys(&bundle.genesis_path(), &home.genesis_path())?;
         let confirmed_ms = read_trust_confirmation(&bundle.genesis_path())?;
         if let Some(unix_ms) = confirmed_ms.max(read_trust_confirmation(&home.genesis_path())?) {
             write_trust_confirmation(&home.genesis_path(), spec, unix_ms)?;

@@ -5,15 +5,20 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use basalt_config::Home;
 use basalt_files::{
-    Approvals, FileErrorKind, RestartFile, UndoneChanges, WithPath, lock_parent, read_genesis,
-    read_spec, write_json,
+    Approvals, FileErrorKind, ReplacedKeysFile, RestartFile, UndoneChanges, UndoneKeyChange,
+    WithPath, lock_parent, read_genesis, read_spec, write_json,
 };
 use basalt_protocol::identify_restarts;
 use basalt_store::Store;
-use basalt_types::{BlsSecretKey, ChainSpec, Height, Restart, RestartList, ValidatorSet};
+use basalt_types::{
+    AccountId, BlsSecretKey, ChainSpec, Height, PublicKey, Restart, RestartList, ValidatorSet,
+};
 use clap::Args;
 
 use super::replaced_data::read_issued_counts;
+use super::replaced_keys::{
+    add_old_keys, list_replaced_controllers, parse_new_key, print_restrictions,
+};
 use super::undone_operations::report_undone_operations;
 use super::{UndoLimit, unused_approval};
 use crate::home_setup::{get_unix_ms, open_read_only_store};
@@ -33,12 +38,15 @@ pub struct ApproveArguments {
     /// Also add the signatures in these copies of the file
     #[arg(long = "merge", value_name = "COPY", num_args = 1..)]
     copies: Vec<PathBuf>,
+    /// Let the keys of ACCOUNT change only to KEY, whatever the undone blocks show. Its key in the backup lifts the restriction
+    #[arg(long = "new-key", value_name = "ACCOUNT=KEY", value_parser = parse_new_key)]
+    new_keys: Vec<(AccountId, PublicKey)>,
     #[command(flatten)]
     undo: UndoLimit,
 }
 
 pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
-    let ApproveArguments { path, homes, copies, undo } = arguments;
+    let ApproveArguments { path, homes, copies, new_keys, undo } = arguments;
     let _lock = lock_parent(path)?;
     let mut file = RestartFile::read(path)?;
     let (restart, digest) = (file.restart, file.restart.compute_approval_digest());
@@ -61,12 +69,24 @@ pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
         ensure!(copy.restart == restart, "{} has another restart", copy_path.display());
         file.merge_copy(copy, had_quorum);
     }
+    let height = UndoneKeyChange::OPERATOR_HEIGHT;
+    let key_changes = new_keys
+        .iter()
+        .map(|&(account, new_key)| (account, UndoneKeyChange { height, new_key, old_keys: None }));
+    let key_changes = key_changes.collect();
+    file.undone.merge_changes(UndoneChanges { key_changes, ..UndoneChanges::default() });
     let (may_have_run, mut approvers) = (aggregate_signatures(&file.approvals).is_ok(), Vec::new());
     for home in homes.iter().map(Home::new) {
         let find_key = || {
             let spec = read_spec(&home.genesis_path())?;
             ensure!(*spec.genesis() == genesis, "it belongs to another chain, {}", spec.chain_id());
-            let undone = check_home(&home, &spec, &file, ancestors.restarts(), undo.undo_above)?;
+            let mut undone =
+                check_home(&home, &spec, &file, ancestors.restarts(), undo.undo_above)?;
+            if *spec.incarnation_id() != restart.compute_id() {
+                undone
+                    .replaced_controllers
+                    .extend(list_replaced_controllers(&spec, &ancestors, &restart));
+            }
             Ok((find_consensus_key(&home, &validators)?, undone))
         };
         let (key, undone) =
@@ -89,6 +109,7 @@ pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
     }
     write_json(path, &file)?;
     super::print_restart(&restart);
+    print_restrictions(&restart, &file.undone);
     match aggregate_signatures(&file.approvals) {
         Ok(_) => print_line!("Approved by over two-thirds of stake. The nodes can join"),
         Err(error) => print_line!("Approved. More must follow: {error}"),
@@ -119,7 +140,7 @@ pub(super) fn compare_block(store: &Store, restart: &Restart) -> Option<bool> {
 }
 
 /// Compares the restart in `file` with what the home knows, and prints which of its blocks would be undone.
-/// `kept` has the restarts that precede it. Returns what those blocks have changed.
+/// `kept` has the restarts that precede it. Returns the file's undone changes with those that the home shows.
 fn check_home(
     home: &Home,
     spec: &ChainSpec,
@@ -128,8 +149,12 @@ fn check_home(
     undo_above: Option<Height>,
 ) -> Result<UndoneChanges> {
     let (restart, name) = (file.restart, home.path().display());
+    let mut undone = file.undone.clone();
     if spec.restarts().last().is_some_and(|last| last.restart == restart) {
-        return Ok(UndoneChanges::default());
+        // `join` has saved what the old data showed.
+        let mut saved = ReplacedKeysFile::read(&home.genesis_path())?.undone;
+        saved.merge_changes(undone);
+        return Ok(saved);
     }
     // The approval must also be possible with a lost or unreadable disk.
     let store = open_read_only_store(&home.data_directory(), spec).ok();
@@ -169,7 +194,6 @@ fn check_home(
     for known in [spec.restarts(), known] {
         file.check_kept_block(known, has_other_block || is_doubtful, undo_above)?;
     }
-    let mut undone = UndoneChanges::default();
     let Some(store) = store else { return Ok(undone) };
     match read_issued_counts(&store, spec, known) {
         Ok((account_counts, _)) => undone.account_counts = account_counts,
@@ -181,7 +205,11 @@ fn check_home(
         print_line!("{name} may have blocks of the losing branch. `join` lists their operations");
     } else if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
         print_line!("{name} has blocks through {last_height}, which the backup lacks");
-        undone.key_changes = report_undone_operations(home, spec, &restart, height);
+        let key_changes = report_undone_operations(home, spec, &restart, height);
+        undone.merge_changes(UndoneChanges { key_changes, ..UndoneChanges::default() });
+    }
+    if has_block == Some(true) {
+        add_old_keys(&home.data_directory(), spec, restart.height, &mut undone.key_changes);
     }
     Ok(undone)
 }

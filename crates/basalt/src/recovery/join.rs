@@ -27,7 +27,9 @@ use basalt_types::{BlsPublicKey, ChainSpec, Hash, Height, ShardId, ValidatorId};
 use clap::Args;
 
 use super::approve::compare_block;
-use super::replaced_keys::write_replaced_keys;
+use super::replaced_keys::{
+    add_old_keys, list_replaced_controllers, print_restrictions, save_replaced_keys,
+};
 use super::undone_operations::{find_fork_height, report_undone_operations};
 use super::{ApprovedRestart, unused_approval};
 use crate::{home_setup::open_read_only_store, opening_copy::RestartCopies, output::print_line};
@@ -168,8 +170,6 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         && old_store.as_ref().is_some_and(|store| matches!(read_vote_height(store), Ok(Some(_))));
     let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
     let old_last_height = old_store.as_ref().and_then(|store| store.blocks().get_last_key());
-    let earlier_keys =
-        old_store.as_ref().and_then(|store| store.replaced_keys().read_value().ok()?);
     let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
     // A node also writes the restarts, into an empty data/ or one that ends below the restart.
     let has_restarts = old_restarts
@@ -225,10 +225,20 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         let key_changes = report_undone_operations(&home, &spec, &file.restart, height);
         undone.merge_changes(UndoneChanges { key_changes, ..UndoneChanges::default() });
     }
-    if !has_joined && file.restart.count_pause_blocks() > 0 {
-        let earlier_keys = earlier_keys.unwrap_or_default();
-        write_replaced_keys(&directories.complete, &spec, &undone.key_changes, earlier_keys)?;
+    if !is_known {
+        undone.replaced_controllers.extend(list_replaced_controllers(&known, &spec, &file.restart));
     }
+    let new_data = if has_joined { &directories.data } else { &directories.complete };
+    add_old_keys(new_data, &spec, file.restart.height, &mut undone.key_changes);
+    print_restrictions(&file.restart, &undone);
+    if undone != file.undone && file.restart.count_pause_blocks() > 0 {
+        eprintln!(
+            "warning: {} lacks some of these restrictions, and one replica without them admits the replaced \
+             keys. Run `recovery approve` in this home, and repeat `join` and `accept` everywhere with that file",
+            path.display()
+        );
+    }
+    save_replaced_keys(&home.genesis_path(), &file.restart, undone)?;
 
     // The approvals show which validators were current when the restart was created.
     let confirmed_ms = read_trust_confirmation(&home.genesis_path())?.unwrap_or_default();

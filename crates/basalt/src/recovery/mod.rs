@@ -103,10 +103,9 @@ impl RecoveryCommand {
                 check_client_directory(&path, &restart.path)?;
                 let known = read_spec(&path)?;
                 let spec = accept_restart(&path, &restart.path, restart.get_overrides())?;
-                replaced_data::save_approved_counts(
-                    &path,
-                    RestartFile::read(&restart.path)?.undone,
-                )?;
+                let file = RestartFile::read(&restart.path)?;
+                replaced_keys::save_replaced_keys(&path, &file.restart, file.undone.clone())?;
+                replaced_data::save_approved_counts(&path, file.undone)?;
                 spec.restarts().last().iter().for_each(|last| print_restart(&last.restart));
                 print_shared_height(&path, &known, &spec);
                 print_line!("Accepted. Restart the programs that read {}", path.display());

@@ -13,7 +13,9 @@ use basalt_client::{
     Attempt, BatchEntry, BatchJournal, Client, ClientError, ClientOptions, Receipt, Rejection,
     Sender, Signer,
 };
-use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
+use basalt_files::{
+    CsvReader, KeySeed, NetworkFile, ReplacedKeysFile, parse_account, parse_public_key,
+};
 use basalt_runtime::LOCK_LEAF_INDEX;
 use basalt_types::{
     AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, Restart,
@@ -166,6 +168,18 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
                 errors.push(format!("shard {shard} is unavailable: {error}"));
             }
             Err(error) => bail!(error),
+        }
+    }
+    let replaced_keys = ReplacedKeysFile::read(&network.genesis)?.list_signers().keys;
+    for plan in &available {
+        let account = spec.get_registrar_account(plan.shard);
+        if let Some(key) = replaced_keys.get(&account) {
+            let state = registrar.client.get_account(account).await?;
+            ensure!(
+                state.is_none_or(|state| state.public_key != key.public_key) || !plan.is_suspended,
+                "the restart has undone a key change of registrar {account}; repeat it with `basalt account \
+                 rotate-key` or `set-keys`, which need not wait for the pause, and then pass the new --key"
+            );
         }
     }
     let shards = Vec::from_iter(available.iter().map(|plan| plan.shard));

@@ -96,7 +96,8 @@ fn write_operations(
             let applied = transactions.filter(|(_, outcome)| **outcome == Outcome::Applied);
             for transaction in applied.map(|(signed, _)| &signed.transaction) {
                 if let Some((account, new_key)) = find_key_change(transaction) {
-                    key_changes.insert(account, UndoneKeyChange { height, new_key });
+                    key_changes
+                        .insert(account, UndoneKeyChange { height, new_key, old_keys: None });
                 }
                 let Some(row) = format_row(transaction) else { continue };
                 writeln!(file, "{height},{row}").with_path(path)?;

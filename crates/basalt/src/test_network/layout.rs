@@ -181,6 +181,8 @@ impl HomeWriter<'_> {
             && !spec.restarts().is_empty()
         {
             save_epochs(&home.genesis_path(), &spec)?;
+            let source_path = self.layout.directory.join(GENESIS_FILE_NAME);
+            crate::home_setup::copy_replaced_keys(&source_path, &home.genesis_path())?;
         }
         confirm_test_trust(&home.genesis_path());
         home.write_config(&self.create_config(node_index))?;

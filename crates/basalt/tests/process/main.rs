@@ -31,6 +31,7 @@ mod promises;
 mod repair;
 mod restart_evidence;
 mod restart_sequences;
+mod restart_signers;
 mod rotation_faults;
 mod shard_recovery;
 mod shutdown;

@@ -387,6 +387,26 @@ async fn two_complete_homes_of_one_key_get_only_one_empty_vote_record() {
     assert!(!has_vote_record(&network, &network.get_home(0)));
 }
 
+/// Nothing offline connects the two files.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn separately_approved_files_give_one_key_only_one_empty_vote_record() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    let (workspace, homes) = (&network.workspace, list_homes(&network));
+    copy_directory(&network, &homes[0], "spare");
+    workspace.run_command("recovery propose --dir backup --output first.json");
+    workspace.write_file("second.json", workspace.read_file("first.json"));
+    let other_homes = homes[1..].join(" ");
+    for (name, home) in [("first.json", homes[0].as_str()), ("second.json", "spare")] {
+        workspace.run_command(&format!("recovery approve {name} --home {home} {other_homes}"));
+        workspace.run_command(&format!("recovery join {name} --home {home} --dir backup"));
+    }
+    assert!(has_vote_record(&network, &homes[0]));
+    assert!(!has_vote_record(&network, "spare"), "known issue: the key can sign twice");
+}
+
 #[tokio::test]
 async fn merged_approvals_of_two_homes_of_one_key_give_one_empty_vote_record() {
     let mut network = start_small_network(FAST_BLOCKS).await;

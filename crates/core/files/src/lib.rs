@@ -12,6 +12,7 @@ mod epochs;
 mod error;
 mod key_file;
 mod network;
+mod replaced_keys_file;
 mod restart_file;
 mod terms;
 mod undone_changes;
@@ -37,6 +38,7 @@ pub use key_file::{
     parse_public_key, redact_error_message, refuse_unmarked_key,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
+pub use replaced_keys_file::ReplacedKeysFile;
 pub use restart_file::{RestartFile, RestartOverrides, accept_restart};
 pub use terms::{TermError, parse_account, parse_currency, parse_positive_amount};
-pub use undone_changes::{UndoneChanges, UndoneKeyChange};
+pub use undone_changes::{OldKeys, UndoneChanges, UndoneKeyChange};

@@ -12,10 +12,30 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UndoneKeyChange {
-    /// The height of its block.
+    /// The height of its block, or [`Self::OPERATOR_HEIGHT`].
     pub height: Height,
     /// The id of the keys that it has installed.
     pub new_key: PublicKey,
+    /// The account's keys at the restart's height, once a home with its shard has shown them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_keys: Option<OldKeys>,
+}
+
+impl UndoneKeyChange {
+    /// The height of a change that the operators have named, which outranks those in blocks.
+    pub const OPERATOR_HEIGHT: Height = Height(MAX_EXACT_JSON_INTEGER);
+}
+
+/// Tools that read JSON numbers as doubles round greater ones.
+const MAX_EXACT_JSON_INTEGER: u64 = (1 << 53) - 1;
+
+/// The id and the generation of an account's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct OldKeys {
+    pub public_key: PublicKey,
+    pub key_generation: u64,
 }
 
 /// The changes of the undone blocks that a restart must not forget.
@@ -26,15 +46,18 @@ pub struct UndoneChanges {
     pub account_counts: Vec<u64>,
     /// The accounts whose keys have changed.
     pub key_changes: BTreeMap<AccountId, UndoneKeyChange>,
+    /// The controllers that a change has replaced, each with the first height of its term.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub replaced_controllers: BTreeMap<AccountId, Height>,
 }
 
 impl UndoneChanges {
     /// Returns whether nothing is known.
     pub fn is_empty(&self) -> bool {
-        self.account_counts.is_empty() && self.key_changes.is_empty()
+        *self == Self::default()
     }
 
-    /// Adds what another node's data shows. The later change of each account counts.
+    /// Adds what another node's data shows. The later change of each account counts, and the operators' latest.
     pub fn merge_changes(&mut self, other: Self) {
         self.account_counts.resize(self.account_counts.len().max(other.account_counts.len()), 0);
         for (count, other_count) in self.account_counts.iter_mut().zip(other.account_counts) {
@@ -42,9 +65,12 @@ impl UndoneChanges {
         }
         for (account, change) in other.key_changes {
             let known = self.key_changes.entry(account).or_insert(change);
-            if change.height >= known.height {
+            let old_keys = change.old_keys.or(known.old_keys);
+            if change.height > known.height || change.height == UndoneKeyChange::OPERATOR_HEIGHT {
                 *known = change;
             }
+            known.old_keys = old_keys;
         }
+        self.replaced_controllers.extend(other.replaced_controllers);
     }
 }

@@ -105,8 +105,8 @@ pub use redaction::{
     MIN_REDACTED_DIGITS, REDACTED_KEY, SECRET_KEY_PREFIX, has_secret_key_prefix, redact_secret_keys,
 };
 pub use restart::{
-    MAX_RESTART_COUNT, ReplacedKey, Restart, RestartError, RestartList, RestartNotice,
-    RestartProof, SignedRestart,
+    MAX_RESTART_COUNT, ReplacedKey, ReplacedSigners, Restart, RestartError, RestartList,
+    RestartNotice, RestartProof, SignedRestart,
 };
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};

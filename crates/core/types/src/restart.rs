@@ -3,6 +3,7 @@
 //! Each restart begins an *incarnation*. Above the restart's height, every signature covers the
 //! incarnation id, so no block, vote or transaction of the replaced branch verifies there.
 
+use std::collections::BTreeMap;
 use std::{io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,16 +62,30 @@ impl Restart {
 }
 
 /// The keys that an account has at a restart's height, and that an undone block has replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplacedKey {
-    /// The account.
-    pub account: AccountId,
     /// The id of those keys.
     pub public_key: PublicKey,
     /// Their generation, which distinguishes them from a later return to the same keys.
     pub key_generation: u64,
     /// The id of the keys that the undone blocks have installed last.
     pub new_key: PublicKey,
+}
+
+/// The signers whose replacement a restart has undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplacedSigners {
+    /// The keys of each account.
+    pub keys: BTreeMap<AccountId, ReplacedKey>,
+    /// The controllers, each with the first height of its term.
+    pub controllers: BTreeMap<AccountId, Height>,
+}
+
+impl ReplacedSigners {
+    /// Returns whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.controllers.is_empty()
+    }
 }
 
 /// A restart with the approvals of over two-thirds of the stake of its epoch.

@@ -15,7 +15,6 @@
 //! | `HEIGHT-DESTINATION.batch` | `BSLTBTCH` | A restored credit batch and a checksum. Older releases ignore it |
 //! | `released-validators` | `BSLTRLSD` | The released and the restricted validators, each as a `u32` count and `u16` ids, and a checksum. It is derived data, which older releases ignore |
 //! | `restarts` | `BSLTRSTS` | A [`RestartList`](basalt_types::RestartList) and a checksum. Absent before the first restart |
-//! | `replaced-keys` | `BSLTRKEY` | A list of [`ReplacedKey`](basalt_types::ReplacedKey) and a checksum |
 //! | `restart-notice` | `BSLTNOTC` | The [`RestartNotice`](basalt_types::RestartNotice) that has halted the node, and a checksum |
 //! | `votes` | `BSLTVOTE` | Padding to 4,096 bytes, then two equal slots that are overwritten alternately. Each 512-byte sector has a `u64` sequence number, the `u32` record size, 496 record bytes and a checksum |
 //!

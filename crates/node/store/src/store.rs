@@ -28,8 +28,6 @@ const RELEASED_MAGIC: Magic = b"BSLTRLSD";
 const OBSOLETE_BRANCH_PATH: &str = "branch";
 const RESTARTS_PATH: &str = "restarts";
 const RESTARTS_MAGIC: Magic = b"BSLTRSTS";
-const REPLACED_KEYS_PATH: &str = "replaced-keys";
-const REPLACED_KEYS_MAGIC: Magic = b"BSLTRKEY";
 const NOTICE_PATH: &str = "restart-notice";
 const NOTICE_MAGIC: Magic = b"BSLTNOTC";
 const CHAIN_ID_PATH: &str = "chain-id";
@@ -209,11 +207,6 @@ impl Store {
     /// Returns the file with the proof that a later incarnation has replaced that of the stored data.
     pub fn restart_notice(&self) -> ValueFile<RestartNotice> {
         ValueFile::new(&self.volume, NOTICE_PATH, NOTICE_MAGIC)
-    }
-
-    /// Returns the file with the keys whose replacement a restart has undone.
-    pub fn replaced_keys(&self) -> ValueFile<Vec<basalt_types::ReplacedKey>> {
-        ValueFile::new(&self.volume, REPLACED_KEYS_PATH, REPLACED_KEYS_MAGIC)
     }
 
     /// Durably deletes the proofs of a fork and of a restart.

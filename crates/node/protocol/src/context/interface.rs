@@ -52,6 +52,8 @@ pub struct NodeSetup {
     pub observers: Vec<PeerId>,
     /// When the validators of `spec` were last known to be current, or 0. See [`crate::MAX_TRUST_AGE_MS`].
     pub trust_confirmed_ms: u64,
+    /// The signers of all shards whose transactions a replica restricts after a restart of the chain.
+    pub replaced_signers: Arc<basalt_types::ReplacedSigners>,
     /// Must differ at every start: it makes replies to an earlier process recognizable.
     pub random_seed: [u8; 32],
 }

@@ -42,7 +42,7 @@ pub(crate) struct Context {
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
     pub retirements: Arc<basalt_chain::Retirements>,
-    pub replaced_keys: Arc<crate::recovery::ReplacedKeys>,
+    pub replaced_signers: Arc<basalt_types::ReplacedSigners>,
     /// See [`crate::Input::SetDiskFull`].
     pub is_disk_full: bool,
     /// See [`crate::Input::SetDisconnectedValidators`].
@@ -53,6 +53,7 @@ impl Context {
     pub fn new(setup: NodeSetup, head: Arc<ChainHead>, now: Now) -> Self {
         let rng = ChaCha8Rng::from_seed(setup.random_seed);
         let observers = setup.observers.clone();
+        let replaced_signers = setup.replaced_signers.clone();
         let chain = HeightContext::new(setup, head, now.monotonic);
         Self {
             timers: Timers::new(now, chain.spec.parameters().block_interval_ms),
@@ -67,7 +68,7 @@ impl Context {
             should_flush: false,
             observers,
             retirements: Arc::default(),
-            replaced_keys: Arc::default(),
+            replaced_signers,
             is_disk_full: false,
             disconnected_validators: Vec::new(),
         }

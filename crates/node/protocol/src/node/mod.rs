@@ -25,7 +25,7 @@ use crate::consensus::{
 
 use crate::node::height_schedule::HeightSchedule;
 use crate::peer::isolation_detector::IsolationDetector;
-use crate::recovery::{ReadBarrier, Recovery, adopt_restarts, load_halt_cause, load_replaced_keys};
+use crate::recovery::{ReadBarrier, Recovery, adopt_restarts, load_halt_cause};
 use crate::replica::handoff::MempoolHandoff;
 use crate::slices::Slices;
 use crate::sync::handover::Handover;
@@ -118,7 +118,6 @@ impl Node {
         store.blocks().sync()?;
         let trust_confirmed_ms = setup.trust_confirmed_ms;
         let mut context = Context::new(setup, Arc::new(head), now);
-        context.replaced_keys = Arc::new(load_replaced_keys(store)?);
         context.start_time_guard();
         context.report_latest_epoch();
         if let Some(block) = head_block.clone() {

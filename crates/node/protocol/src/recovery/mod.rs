@@ -33,7 +33,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(crate) use self::admission::{ReplacedKeys, RestartAdmission, load_replaced_keys};
+pub(crate) use self::admission::RestartAdmission;
 use self::certified_heads::STALL_TIMEOUT_MS;
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{HaltRequest, ProcessId};

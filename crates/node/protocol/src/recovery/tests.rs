@@ -64,6 +64,7 @@ impl Fixture {
             config: Default::default(),
             role,
             observers: Vec::new(),
+            replaced_signers: Default::default(),
             trust_confirmed_ms: build_time(0).unix_ms,
             random_seed: [start_ms; 32],
         };

@@ -116,6 +116,7 @@ impl TestNode {
             config: ProtocolConfig::default(),
             role,
             observers: Vec::new(),
+            replaced_signers: Default::default(),
             trust_confirmed_ms: START_UNIX_MS,
             random_seed: [id.0 as u8; 32],
         };

@@ -296,3 +296,17 @@ fn higher_and_later_head_of_a_replaced_branch_does_not_suspend_voting() {
         assert!(!node.node.recovery.is_halted);
     }
 }
+
+/// The observer may also hold the only evidence of blocks that the validators have lost.
+#[test]
+#[should_panic(expected = "known issue")]
+fn observer_that_never_shows_its_branch_does_not_suspend_voting() {
+    let (mut node, [_, mut higher]) = start_on_branch(None, [1000, 6000]);
+    higher.header.height = HEIGHT.saturating_add(2);
+    higher.commit = sign_commit(node.node.head().spec(), &higher.header);
+    node.receive_message(ValidatorId(8), Message::Safety(SafetyMessage::Head(higher.into())));
+    node.advance_time(Duration::from_secs(11));
+    let is_suspended = (node.actions.iter())
+        .any(|action| matches!(action, Action::Report(Event::FinalizedBlocksMissing { .. })));
+    assert!(!is_suspended, "known issue: the validator waits for the observer");
+}

@@ -136,6 +136,7 @@ impl Simulation {
             config,
             role: machine.role.clone(),
             observers: self.scenario.list_observers(id),
+            replaced_signers: Default::default(),
             trust_confirmed_ms: (machine.trust_confirmed_ms)
                 .unwrap_or(machine.read_clocks(self.now).unix_ms),
             random_seed: self.rng.random(),
