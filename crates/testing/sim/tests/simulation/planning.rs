@@ -256,3 +256,27 @@ fn only_late_shard_of_several_regions_keeps_its_large_chunks() -> TestResult {
     assert!(late_chunk_count >= 7, "late_chunk_count {late_chunk_count}");
     Ok(())
 }
+
+/// As on busy machines of one region, every certificate takes over 420 ms, whatever the size of its chunk.
+#[test]
+fn one_late_chunk_does_not_starve_its_shard_while_all_witnesses_are_slow() -> TestResult {
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 16, 4) })?;
+    let late_height = simulation.head().height().saturating_add(8);
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let delay_ms = find_manifest(message).map_or(0, |manifest| match manifest.shard {
+            SHARD if manifest.height == late_height => 1200,
+            shard => 460 + 20 * ((u64::from(shard.0) + manifest.height.0) % 4),
+        });
+        Some(Duration::from_millis(delay_ms))
+    }));
+    finalize_blocks(&mut simulation, 30)?;
+    assert_eq!(count_chunks(get_latest_blocks(&simulation, 25)), 4 * 25 - 1);
+    let get_budget = |shard| {
+        let status = simulation.get_status(list_replicas(&simulation, shard)[0]).unwrap();
+        status.shards.iter().find(|status| status.shard == shard).unwrap().byte_budget
+    };
+    let [budget, other_budget] = [SHARD, ShardId(1)].map(get_budget);
+    assert!(2 * budget > other_budget, "budget {budget}, other_budget {other_budget}");
+    Ok(())
+}

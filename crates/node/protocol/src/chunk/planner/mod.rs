@@ -14,7 +14,7 @@
 //! The budget aims at a certificate 1,250 ms into the height, or 1,100 ms in a loaded network unless the
 //! shard is hot. A chunk's queueing time is scaled up if more shards build the next chunks than built
 //! beside it. If the network has one region and only this shard is late, the target is 420 ms from sending
-//! until another shard is late. Without wide-area delays the second cycle carries no more.
+//! until another shard is late or slower. Without wide-area delays the second cycle carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
 //! because it also brings the block forward. It leaves more time to slow chunks, but a block then waits
@@ -150,6 +150,8 @@ pub(super) struct Observation {
     certified_after: Duration,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
+    /// When the block's last certificate reached the proposer, if that of the shard's timely chunk was earlier.
+    later_certificate_delay: Option<Duration>,
     /// Whether this block or its parent lacks the chunks of many other shards.
     pub is_loaded: bool,
     /// Whether blocks record the producer of the shard's chunk as late or absent.
@@ -200,6 +202,9 @@ impl Observation {
         Self {
             is_network_fast: head.topology().region_count() == 1
                 && timely_count + usize::from(!is_timely) == usize::from(head.spec().shard_count()),
+            later_certificate_delay: (times_ms.last())
+                .filter(|&&last_ms| is_timely && own_chunk.map(get_time_ms) < Some(last_ms))
+                .map(|&last_ms| Duration::from_millis(last_ms.into())),
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
@@ -407,8 +412,12 @@ impl Planner {
         max_size: f64,
     ) {
         let Observation { age_blocks, is_loaded, .. } = observation;
-        self.keeps_short_cycle =
-            observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
+        // On busy machines every certificate misses the short target, however small this chunk becomes.
+        let is_other_shard_slower = (observation.later_certificate_delay)
+            .is_some_and(|delay| lead_time + delay > timers.scale_ms(SHORT_CYCLE_LATENCY_MS));
+        self.keeps_short_cycle = observation.is_network_fast
+            && !is_other_shard_slower
+            && (self.keeps_short_cycle || age_blocks > 0);
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
             false if is_loaded && !self.load.is_hot() => {

@@ -268,6 +268,17 @@ fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_anothe
 }
 
 #[test]
+fn shard_that_was_late_once_regains_its_budget_if_other_chunks_are_slower() {
+    let block = Observation { is_network_fast: true, ..build_block(1000, 500) };
+    TestPlanner::new().check_budgets(&[
+        (Observation { age_blocks: 1, ..block }, 840),
+        (Observation { later_certificate_delay: Some(Duration::from_millis(420)), ..block }, 706),
+        (Observation { later_certificate_delay: Some(Duration::from_millis(421)), ..block }, 2500),
+        (block, 2500),
+    ]);
+}
+
+#[test]
 fn lead_moves_until_certificates_arrive_early_in_their_height() {
     TestPlanner::with_idle_time().check_leads(&[
         (build_certificates(250), 200),
