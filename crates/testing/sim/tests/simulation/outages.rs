@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Interceptor, Scenario, Simulation, Violation};
-use basalt_types::{PeerId, VoteKind};
+use basalt_types::{PeerId, ShardId, VoteKind};
 
 use crate::support::*;
 
@@ -36,6 +36,32 @@ fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
     assert!(count_chunks(blocks) >= 72, "{} of 80 chunks", count_chunks(blocks));
     assert!(find_longest_gap(blocks) <= 1);
     assert_eq!(count_chunks(finalize_blocks(&mut simulation, 20)?), 4 * 20);
+    Ok(())
+}
+
+/// 15 of 48 validators miss one chunk of the last shard, which grows and is a block late.
+#[test]
+fn members_that_sign_other_chunks_of_a_block_are_not_replaced_after_one_miss() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, 12) };
+    scenario.config.max_lead_ms = 0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.set_interceptor(delay_endorsements(0, 350));
+    finalize_blocks(&mut simulation, 4)?;
+    let missed = (simulation.head().height().saturating_add(2), ShardId(11));
+    simulation.set_interceptor(build_filter(move |from, _, message| match message {
+        Message::AtHeight(height, HeightMessage::Endorsement { shard, .. }) => {
+            (from.0 >= 15 || (*height, *shard) != missed).then_some(Duration::from_millis(350))
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    let blocks = finalize_blocks(&mut simulation, 4)?;
+    assert!(blocks[2].finalized.block.body.has_late_chunk());
+    let [earlier_count, later_count] = [0, 3].map(|index| {
+        let chunks = blocks[index].finalized.block.body.chunks.iter();
+        chunks.map(|chunk| usize::from(chunk.committee.seat_count())).sum::<usize>()
+    });
+    println!("{earlier_count} seats, then {later_count}");
+    assert!(20 * later_count <= 21 * earlier_count, "{earlier_count} seats, then {later_count}");
     Ok(())
 }
 
@@ -74,7 +100,7 @@ fn only_a_network_with_early_certificates_makes_up_for_a_slow_commit() -> TestRe
 #[test]
 fn replica_stores_no_chunk_before_its_block() -> TestResult {
     let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
-    let (shard, latency) = (basalt_types::ShardId(0), SECOND / 2);
+    let (shard, latency) = (ShardId(0), SECOND / 2);
     let replica = list_replicas(&simulation, shard)[0];
     simulation.inject_fault(FaultKind::SlowDisk { latency }, [replica], 60 * SECOND);
     let mut chunk_heights = std::collections::BTreeSet::new();
@@ -95,7 +121,7 @@ fn replica_stores_no_record_or_snapshot_while_its_block_writes_lag() -> TestResu
     scenario.config.snapshot_interval_blocks = std::num::NonZeroU64::new(2).unwrap();
     scenario.workload.requests_per_second = 10;
     let mut simulation = start_simulation(scenario)?;
-    let (shard, latency) = (basalt_types::ShardId(0), 3 * SECOND);
+    let (shard, latency) = (ShardId(0), 3 * SECOND);
     let replica = list_replicas(&simulation, shard)[0];
     simulation.inject_fault(FaultKind::SlowConsensusDisk { latency }, [replica], 30 * SECOND);
     let (mut snapshot_heights, mut max_lead_blocks) = (std::collections::BTreeSet::new(), 0);
@@ -145,7 +171,7 @@ fn holder_stores_no_slice_part_while_its_block_writes_lag() -> TestResult {
 fn replica_recovers_from_a_block_write_that_outlasts_its_limit_of_staged_chunks() -> TestResult {
     for outage in [None, Some(basalt_sim::Outage::PowerLoss)] {
         let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
-        let replica = list_replicas(&simulation, basalt_types::ShardId(0))[0];
+        let replica = list_replicas(&simulation, ShardId(0))[0];
         let first_height = simulation.head().height();
         // The write that starts during the fault takes 50 to 150 s.
         let kind = FaultKind::SlowConsensusDisk { latency: 100 * SECOND };
@@ -166,7 +192,7 @@ fn replica_recovers_from_a_block_write_that_outlasts_its_limit_of_staged_chunks(
 #[test]
 fn shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow() {
     let mut simulation = start_simulation(Scenario::new(get_seed(), 16, 4)).unwrap();
-    let (shard, latency) = (basalt_types::ShardId(0), Duration::from_millis(300));
+    let (shard, latency) = (ShardId(0), Duration::from_millis(300));
     let replicas = list_replicas(&simulation, shard);
     simulation.inject_fault(FaultKind::SlowDisk { latency }, replicas, 3600 * SECOND);
     finalize_blocks(&mut simulation, 10).unwrap();
