@@ -112,14 +112,11 @@ fn list_recent_records(chain: &HeightContext) -> Vec<&Acknowledgements> {
         .collect()
 }
 
-/// Returns the validators that have signed neither of the two latest acknowledgements. One proposer
-/// could leave out a third of them.
+/// Returns the validators that have not signed the latest of those acknowledgements.
 pub(super) fn list_stopped(chain: &HeightContext) -> Vec<ValidatorId> {
-    let [first, second, ..] = list_recent_records(chain)[..] else { return Vec::new() };
-    let is_stopped = |id: &ValidatorId| {
-        [first, second].iter().all(|record| !record.aggregate.signers.contains(id.as_index()))
-    };
-    chain.head.validators().iter_validators().filter(is_stopped).collect()
+    let Some(&record) = list_recent_records(chain).first() else { return Vec::new() };
+    let validators = chain.head.validators().iter_validators();
+    validators.filter(|id| !record.aggregate.signers.contains(id.as_index())).collect()
 }
 
 /// Returns the validators that are absent, or missing from the latest acknowledgements.

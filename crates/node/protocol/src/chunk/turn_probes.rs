@@ -5,7 +5,7 @@
 //! producer. A false takeover costs the work of one chunk: a proposer ignores a
 //! backup if it has the producer's timely acknowledgement.
 //!
-//! The backup produces the next chunk, whose first segment may leave before the verdicts about its members.
+//! The backup's chunk, or the first segment of its next one, may leave before the verdicts about its members.
 //! It therefore also probes the validators that have stopped acknowledging.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -39,24 +39,27 @@ fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
     Ok(())
 }
 
-/// 15 of 48 validators miss one chunk of the last shard, which grows and is a block late.
+/// A quarter of the validators miss one chunk of the last shard, which grows and is late.
 #[test]
 fn members_that_sign_other_chunks_of_a_block_are_not_replaced_after_one_miss() -> TestResult {
     let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, 12) };
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
-    simulation.set_interceptor(delay_endorsements(0, 350));
+    simulation.set_interceptor(delay_endorsements(0, 100));
     finalize_blocks(&mut simulation, 4)?;
     let missed = (simulation.head().height().saturating_add(2), ShardId(11));
     simulation.set_interceptor(build_filter(move |from, _, message| match message {
         Message::AtHeight(height, HeightMessage::Endorsement { shard, .. }) => {
-            (from.0 >= 15 || (*height, *shard) != missed).then_some(Duration::from_millis(350))
+            (from.0 >= 12 || (*height, *shard) != missed).then_some(Duration::from_millis(100))
+        }
+        Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk)) => {
+            ((*height, chunk.header.shard) != missed).then_some(Duration::ZERO)
         }
         _ => Some(Duration::ZERO),
     }));
-    let blocks = finalize_blocks(&mut simulation, 4)?;
-    assert!(blocks[2].finalized.block.body.has_late_chunk());
-    let [earlier_count, later_count] = [0, 3].map(|index| {
+    let blocks = finalize_blocks(&mut simulation, 5)?;
+    let late_index = blocks.iter().position(|record| record.finalized.block.body.has_late_chunk());
+    let [earlier_count, later_count] = [0, late_index.unwrap() + 1].map(|index| {
         let chunks = blocks[index].finalized.block.body.chunks.iter();
         chunks.map(|chunk| usize::from(chunk.committee.seat_count())).sum::<usize>()
     });

@@ -77,7 +77,7 @@ fn first_segments_leave_out_stopped_validators() -> TestResult {
     let mut simulation = start_network(40, true)?;
     let stopped = Vec::from_iter((0..40).step_by(9).map(PeerId));
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), stopped.clone(), 60 * SECOND);
-    finalize_blocks(&mut simulation, 6)?;
+    finalize_blocks(&mut simulation, 5)?;
     let manifests = collect_manifests(&mut simulation, BLOCK_COUNT, |_| false)?;
     let mut segment_count = 0;
     for manifest in manifests.iter().filter(|manifest| is_segment(manifest)) {
