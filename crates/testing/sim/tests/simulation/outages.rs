@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use basalt_chain::Duties;
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Interceptor, Scenario, Simulation, Violation};
 use basalt_types::{PeerId, ShardId, VoteKind};
@@ -47,6 +48,12 @@ fn members_that_sign_other_chunks_of_a_block_are_not_replaced_after_one_miss() -
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(delay_endorsements(0, 100));
     finalize_blocks(&mut simulation, 4)?;
+    // A proposer's own certificate would not be dropped.
+    let is_own =
+        |duties: &Duties| duties.get_aggregators(ShardId(11)).contains(&duties.get_base_proposer());
+    while is_own(simulation.head().following_duties()) {
+        finalize_blocks(&mut simulation, 1)?;
+    }
     let missed = (simulation.head().height().saturating_add(2), ShardId(11));
     simulation.set_interceptor(build_filter(move |from, _, message| match message {
         Message::AtHeight(height, HeightMessage::Endorsement { shard, .. }) => {
