@@ -5,6 +5,7 @@
 //! one in that client's largest class. Classes separate the programs that share an address.
 //!
 //! Work that the node finishes by itself can *pin* units of the same pool, which are never evicted.
+//! *Priority* leases lose units only while they hold over twice as many as the others, and vice versa.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -69,10 +70,6 @@ impl Client {
 #[derive(Default)]
 pub(super) struct LeaseTable {
     pub unit_count: usize,
-    /// The units of the pool that no lease can have.
-    pinned_count: usize,
-    /// The units that holders outside the pool use.
-    withheld_count: usize,
     last_sequence_number: u64,
     clients: HashMap<ClientId, Client>,
     /// Each client with its `unit_count`.
@@ -169,43 +166,65 @@ pub(crate) fn get_size_class(byte_count: usize) -> u32 {
     byte_count.max(1).ilog(4)
 }
 
+/// The ratio of the units that a full pool leaves to priority leases and to the others.
+const PRIORITY_WEIGHT: usize = 2;
+
+#[derive(Default)]
+struct PoolState {
+    /// The ordinary leases and the priority ones, each with the counter of their evictions.
+    tables: [(LeaseTable, Counter); 2],
+    /// The units of the pool that no lease can have.
+    pinned_count: usize,
+    /// The units that holders outside the pool use.
+    withheld_count: usize,
+}
+
+impl PoolState {
+    fn get_table(&mut self, has_priority: bool) -> &mut LeaseTable {
+        &mut self.tables[usize::from(has_priority)].0
+    }
+}
+
 /// A number of units that requesters lease. Clones share them.
 #[derive(Clone)]
 pub(crate) struct LeasePool {
     capacity: usize,
     max_pinned_count: usize,
-    table: Arc<Mutex<LeaseTable>>,
+    state: Arc<Mutex<PoolState>>,
     /// Also counts the evicted leases that have not been dropped yet.
     semaphore: Arc<Semaphore>,
-    evictions: Counter,
+    has_priority: bool,
 }
 
 impl LeasePool {
     /// The callers of [`Self::pin_units`] must together stay within `max_pinned_count`.
     pub fn new(capacity: usize, max_pinned_count: usize, evictions: Counter) -> Self {
         let semaphore = Arc::new(Semaphore::new(capacity));
-        Self { capacity, max_pinned_count, table: Arc::default(), semaphore, evictions }
+        let state = Arc::<Mutex<PoolState>>::default();
+        state.lock().tables[0].1 = evictions;
+        Self { capacity, max_pinned_count, state, semaphore, has_priority: false }
     }
 
-    /// Returns a clone that counts the evictions that it causes in `evictions`.
-    pub fn with_counter(&self, evictions: Counter) -> Self {
-        Self { evictions, ..self.clone() }
+    /// Returns a clone whose leases have priority. `evictions` counts those that are evicted.
+    pub fn with_priority(&self, evictions: Counter) -> Self {
+        self.state.lock().tables[1].1 = evictions;
+        Self { has_priority: true, ..self.clone() }
     }
 
     /// Returns the limit on pinned units, less the withheld ones.
     pub(super) fn get_max_pinned_count(&self) -> usize {
-        self.max_pinned_count - self.count_withheld_units(&self.table.lock())
+        self.max_pinned_count - self.count_withheld_units(&self.state.lock())
     }
 
     /// Lowers the limits by `unit_count` without a wait, but that on pinned units by at most three quarters.
     pub fn withhold_units(&self, unit_count: usize) -> WithheldUnits {
-        self.table.lock().withheld_count += unit_count;
+        self.state.lock().withheld_count += unit_count;
         drop(self.evict_for_units(0));
-        WithheldUnits { table: self.table.clone(), unit_count }
+        WithheldUnits { state: self.state.clone(), unit_count }
     }
 
-    fn count_withheld_units(&self, table: &LeaseTable) -> usize {
-        table.withheld_count.min(self.max_pinned_count / 4 * 3)
+    fn count_withheld_units(&self, state: &PoolState) -> usize {
+        state.withheld_count.min(self.max_pinned_count / 4 * 3)
     }
 
     /// Leases `unit_count` units, or at most all that cannot be pinned, to the current requester. Waits
@@ -213,15 +232,16 @@ impl LeasePool {
     pub async fn acquire(&self, class: impl Hash, unit_count: usize) -> Lease {
         let unit_count = unit_count.min(self.capacity - self.max_pinned_count);
         let key = self.register_holder(compute_class_id(class), unit_count);
-        let mut lease = Lease { table: self.table.clone(), key: Mutex::new(key), _permit: None };
+        let (state, has_priority) = (self.state.clone(), self.has_priority);
+        let mut lease = Lease { state, has_priority, key: Mutex::new(key), _permit: None };
         lease._permit = self.wait_for_units(unit_count).await;
         lease
     }
 
     /// Takes `unit_count` units from the leases. Waits only until the evicted ones are dropped.
     pub(super) async fn pin_units(&self, unit_count: usize) -> PinnedUnits {
-        let mut pinned = PinnedUnits { table: self.table.clone(), unit_count, permit: None };
-        self.table.lock().pinned_count += unit_count;
+        let mut pinned = PinnedUnits { state: self.state.clone(), unit_count, permit: None };
+        self.state.lock().pinned_count += unit_count;
         drop(self.evict_for_units(0));
         pinned.permit = self.wait_for_units(unit_count).await;
         pinned
@@ -236,37 +256,48 @@ impl LeasePool {
         self.semaphore.clone().acquire_many_owned(unit_count as u32).await.ok()
     }
 
-    fn evict_for_units(&self, unit_count: usize) -> MutexGuard<'_, LeaseTable> {
-        let mut table = self.table.lock();
-        let taken_count = table.pinned_count + self.count_withheld_units(&table);
+    fn evict_for_units(&self, unit_count: usize) -> MutexGuard<'_, PoolState> {
+        let mut state = self.state.lock();
+        let taken_count = state.pinned_count + self.count_withheld_units(&state);
         // Units that were pinned under a higher limit do not reduce the leases' own part.
         let max_unit_count = self.capacity - taken_count.min(self.max_pinned_count);
-        table.evict_leases(max_unit_count - unit_count, &self.evictions);
-        table
+        loop {
+            let mut counts = state.tables.each_ref().map(|(table, _)| table.unit_count);
+            let has_leases = counts.map(|count| count > 0);
+            counts[usize::from(self.has_priority)] += unit_count;
+            if counts[0] + counts[1] <= max_unit_count {
+                return state;
+            }
+            let evicts_priority =
+                !has_leases[0] || (has_leases[1] && counts[1] > PRIORITY_WEIGHT * counts[0]);
+            let (table, evictions) = &mut state.tables[usize::from(evicts_priority)];
+            table.evict_leases(table.unit_count - 1, evictions);
+        }
     }
 
     fn register_holder(&self, class_id: u64, unit_count: usize) -> LeaseKey {
         let Requester { client, eviction, .. } = Requester::get_current();
         let holder = Holder { unit_count, eviction };
-        self.evict_for_units(unit_count).insert_holder(client, class_id, holder)
+        let mut state = self.evict_for_units(unit_count);
+        state.get_table(self.has_priority).insert_holder(client, class_id, holder)
     }
 }
 
 /// Restores the limits when it is dropped.
 pub(crate) struct WithheldUnits {
-    table: Arc<Mutex<LeaseTable>>,
+    state: Arc<Mutex<PoolState>>,
     unit_count: usize,
 }
 
 impl Drop for WithheldUnits {
     fn drop(&mut self) {
-        self.table.lock().withheld_count -= self.unit_count;
+        self.state.lock().withheld_count -= self.unit_count;
     }
 }
 
 /// Returns its units to the pool when it is dropped.
 pub(super) struct PinnedUnits {
-    table: Arc<Mutex<LeaseTable>>,
+    state: Arc<Mutex<PoolState>>,
     unit_count: usize,
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -275,7 +306,7 @@ impl PinnedUnits {
     /// Returns all but `unit_count` units.
     pub fn shrink_to(&mut self, unit_count: usize) {
         let excess_count = self.unit_count - unit_count;
-        self.table.lock().pinned_count -= excess_count;
+        self.state.lock().pinned_count -= excess_count;
         self.unit_count = unit_count;
         drop(self.permit.as_mut().and_then(|permit| permit.split(excess_count)));
     }
@@ -289,7 +320,8 @@ impl Drop for PinnedUnits {
 
 /// Returns its units to the pool when it is dropped.
 pub(crate) struct Lease {
-    table: Arc<Mutex<LeaseTable>>,
+    state: Arc<Mutex<PoolState>>,
+    has_priority: bool,
     key: Mutex<LeaseKey>,
     _permit: Option<OwnedSemaphorePermit>,
 }
@@ -298,13 +330,13 @@ impl Lease {
     /// Records progress, which makes this lease the last of its class to be evicted.
     pub fn renew(&self) {
         let key = &mut *self.key.lock();
-        self.table.lock().move_holder(key, key.client, key.class_id);
+        self.state.lock().get_table(self.has_priority).move_holder(key, key.client, key.class_id);
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.table.lock().remove_holder(*self.key.get_mut());
+        self.state.lock().get_table(self.has_priority).remove_holder(*self.key.get_mut());
     }
 }
 
@@ -336,7 +368,7 @@ mod tests {
         leases.retain(|(eviction, _)| !eviction.is_cancelled());
         assert!(acquisition.now_or_never().is_some());
         drop(leases);
-        assert!(pool.table.lock().clients.is_empty());
+        assert!(pool.state.lock().get_table(false).clients.is_empty());
         evicted
     }
 

@@ -39,7 +39,7 @@ const MAX_READ_BYTES: usize = 128 << 20;
 pub(crate) const CONNECTION_BYTES: usize = 19 << 10;
 
 pub(crate) struct Limits {
-    /// These three share [`MEMORY_BYTES`].
+    /// These three share [`MEMORY_BYTES`]. Requests have priority, so that no flood of reads evicts submissions.
     pub request_bytes: LeasePool,
     pub response_bytes: LeasePool,
     pub read_memory: ReadMemory,
@@ -82,7 +82,7 @@ impl Limits {
         let memory = LeasePool::new(MEMORY_BYTES, MAX_READ_BYTES, get_counter("response_bytes"));
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         Self {
-            request_bytes: memory.with_counter(get_counter("request_bytes")),
+            request_bytes: memory.with_priority(get_counter("request_bytes")),
             response_bytes: memory.clone(),
             read_memory: ReadMemory::new(memory),
             shard_streams: LeasePool::new(512, 0, get_counter("streams")),
@@ -170,6 +170,33 @@ mod tests {
         assert_eq!((leases.len() - 1) * STEP_BYTES, MEMORY_BYTES - MAX_READ_BYTES / 4 * 3);
         drop(connections);
         assert_eq!(pool.get_max_pinned_count(), MAX_READ_BYTES);
+    }
+
+    #[tokio::test]
+    async fn many_clients_with_small_bodies_evict_no_large_body_of_the_other_direction() {
+        let limits = Limits::new(&Metrics::default(), 1);
+        let (requests, responses) = (&limits.request_bytes, &limits.response_bytes);
+        // The largest request beside the largest reads, and the largest proof.
+        for (pool, byte_count, flooded_pool, pinned_bytes) in
+            [(requests, 40 << 20, responses, MAX_READ_BYTES), (responses, 64 << 20, requests, 0)]
+        {
+            let (owner, mut leases) = (Requester::new(ClientId::Internal), Vec::new());
+            let _pinned = pool.pin_units(pinned_bytes).await;
+            let _lease = owner.clone().run_future(pool.acquire((), byte_count)).await;
+            for peer in 0..500 {
+                let requester = Requester::new(ClientId::Peer(PeerId(peer)));
+                let lease = requester.clone().run_future(flooded_pool.acquire((), STEP_BYTES));
+                let mut lease = Box::pin(lease.fuse());
+                let ready_lease = (&mut lease).now_or_never();
+                assert!(!owner.eviction.is_cancelled(), "byte_count={byte_count}, peer={peer}");
+                leases.retain(|(other, _): &(Requester, _)| !other.eviction.is_cancelled());
+                leases.push(match ready_lease {
+                    Some(lease) => (requester, lease),
+                    None => (requester, lease.await),
+                });
+            }
+            assert_eq!(leases.len() * STEP_BYTES, MEMORY_BYTES - pinned_bytes - byte_count);
+        }
     }
 
     #[tokio::test]
