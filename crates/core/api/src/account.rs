@@ -145,7 +145,7 @@ pub struct AccountFlagsRequest {
 )]
 #[serde(deny_unknown_fields)]
 pub struct AccountLeavesRequest {
-    /// 1 to 1,024 accounts of one shard.
+    /// 1 to 1,024 accounts of one shard, whose leaves have at most 1 MiB without their paths.
     #[schema(value_type = Vec<schema::AccountId>)]
     pub accounts: Vec<AccountId>,
 }

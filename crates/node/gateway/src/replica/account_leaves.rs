@@ -12,6 +12,10 @@ use crate::{Gateway, concurrency::check_item_count};
 
 /// An ordinary leaf with its path.
 const EXPECTED_LEAF_BYTES: usize = 2 << 10;
+/// A leaf with open holds can have over 32 KiB, so the accounts of one reply have a limit in encoded bytes.
+pub(crate) const MAX_ACCOUNT_BYTES: usize = 1 << 20;
+/// The decoded size of holds and nonce ranges, as a multiple of their encoding.
+const DECODED_SIZE_FACTOR: usize = 10;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountLeavesQuery {
@@ -24,8 +28,14 @@ pub(crate) struct AccountLeavesQuery {
 pub(crate) struct AccountLeavesReply {
     /// Height of the chunk whose state root `leaves` yield.
     pub chunk_height: Height,
-    /// Without the accounts that do not exist.
+    /// Without the accounts that do not exist. It ends with the first that exceeds [`MAX_ACCOUNT_BYTES`].
     pub leaves: Vec<AccountProof>,
+}
+
+impl AccountLeavesReply {
+    pub fn count_account_bytes(&self) -> usize {
+        self.leaves.iter().map(|leaf| count_encoded_bytes(&leaf.account)).sum()
+    }
 }
 
 impl Query for AccountLeavesQuery {
@@ -42,16 +52,25 @@ impl Query for AccountLeavesQuery {
 
     fn count_reply_bytes(reply: &Self::Reply) -> usize {
         // The decoded leaves, and the response that encodes them.
-        size_of_val(&reply.leaves[..]) + 2 * count_encoded_bytes(reply)
+        size_of_val(&reply.leaves[..])
+            + DECODED_SIZE_FACTOR * reply.count_account_bytes()
+            + 2 * count_encoded_bytes(reply)
     }
 
     async fn answer(self, _: &Gateway, replica: &Arc<Replica>) -> Result<Self::Reply, Problem> {
         check_item_count("accounts", self.accounts.len(), MAX_PROVED_ACCOUNTS)?;
         let reply = replica.read_state(self.min_chunk_height, |state| {
-            let leaves =
-                self.accounts.iter().filter_map(|&id| state.prove_account(&replica.spec, id));
-            let chunk_height = state.summary().last_chunk.height;
-            AccountLeavesReply { chunk_height, leaves: leaves.collect() }
+            let (mut leaves, mut byte_count) = (Vec::new(), 0);
+            for leaf in
+                self.accounts.iter().filter_map(|&id| state.prove_account(&replica.spec, id))
+            {
+                byte_count += count_encoded_bytes(&leaf.account);
+                leaves.push(leaf);
+                if byte_count > MAX_ACCOUNT_BYTES {
+                    break;
+                }
+            }
+            AccountLeavesReply { chunk_height: state.summary().last_chunk.height, leaves }
         });
         reply.await
     }

@@ -38,7 +38,7 @@ use tokio::time::{Instant, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use account_flags::AccountFlagsQuery;
-pub(crate) use account_leaves::AccountLeavesQuery;
+pub(crate) use account_leaves::{AccountLeavesQuery, MAX_ACCOUNT_BYTES};
 pub(crate) use archive::{
     BlockQuery, BlockReply, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, MAX_PAGE_BYTES,
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,

@@ -22,7 +22,7 @@ use crate::{
     Gateway,
     chain_view::BlockView,
     concurrency::check_item_count,
-    replica::{AccountFlagsQuery, AccountLeavesQuery, AccountQuery},
+    replica::{AccountFlagsQuery, AccountLeavesQuery, AccountQuery, MAX_ACCOUNT_BYTES},
 };
 
 impl Gateway {
@@ -187,15 +187,26 @@ impl Gateway {
         while let Some(reply) = route.fetch_next_reply(&query).await {
             let Ok(view) = self.advance_view(&view, reply.chunk_height).await else { continue };
             let summary = &view.summaries[shard.as_index()];
-            if route.is_local()
-                || check_leaves(&self.spec, summary, &query.accounts, &reply.leaves).is_ok()
-            {
-                return Ok(AccountLeavesProof {
-                    anchor: view.prove_shard(shard),
-                    leaves: reply.leaves,
-                });
+            let (mut ids, is_too_large) =
+                (query.accounts.clone(), reply.count_account_bytes() > MAX_ACCOUNT_BYTES);
+            // The first leaves prove the excess, so that no replica can cause a final error.
+            if is_too_large {
+                ids.retain(|&id| self.check_account_exists(id, &view).is_ok());
+                ids.truncate(reply.leaves.len());
             }
-            route.reject_reply();
+            if !route.is_local() && check_leaves(&self.spec, summary, &ids, &reply.leaves).is_err()
+            {
+                route.reject_reply();
+            } else if is_too_large {
+                let detail = format!(
+                    "the first {} opened accounts exceed {MAX_ACCOUNT_BYTES} bytes; request fewer",
+                    ids.len()
+                );
+                return Err(Problem::new(ErrorCode::RequestTooLarge, detail));
+            } else {
+                let anchor = view.prove_shard(shard);
+                return Ok(AccountLeavesProof { anchor, leaves: reply.leaves });
+            }
         }
         Err(describe_current_state_error(shard, route.build_problem()))
     }

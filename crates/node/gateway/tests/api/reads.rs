@@ -247,3 +247,35 @@ async fn proves_the_leaves_of_many_accounts_despite_a_replica_that_omits_one() {
         assert_eq!(request_leaves(accounts).await.status(), expected);
     }
 }
+
+#[tokio::test]
+async fn refuses_leaves_of_over_one_mebibyte_only_with_their_proof() {
+    let (mut cluster, holder) = (crate::payments::start_gateways(), AccountId(2));
+    let holds = Vec::from_iter((0..32).map(|number| {
+        let hold = basalt_runtime::testing::build_hold(&[(holder.0, 3, 0, 1)], holder, 60_000);
+        let id = crate::payments::create_key(holder.0, number).payment_id;
+        cluster.ledger.sign_payment(holder, id, hold.into())
+    }));
+    cluster.finalize_block(&holds, &[]);
+    let max_count = (1 << 20) / encode(cluster.ledger.get_account(holder)).len();
+    let request_leaves = async |node, account_count| {
+        let accounts = [vec![AccountId(1 << 20)], vec![holder; account_count]].concat();
+        let request = cluster.client.post(cluster.format_url(node, routes::ACCOUNT_LEAVES));
+        let request = request.json(&basalt_api::AccountLeavesRequest { accounts });
+        request.send().await.unwrap().status()
+    };
+    for node in [0, OBSERVER] {
+        assert_eq!(request_leaves(node, max_count).await, 200);
+        assert_eq!(request_leaves(node, max_count + 1).await, 413);
+        assert_eq!(request_leaves(node, 1023).await, 413);
+    }
+    let repeat_leaf = move |reply: Vec<u8>| {
+        type Reply = Result<(Height, Vec<basalt_runtime::AccountProof>), basalt_api::Problem>;
+        let (height, leaves) = decode::<Reply>(&reply).ok()?.ok()?;
+        Some(encode(&Reply::Ok((height, vec![leaves[0].clone(); max_count + 1]))))
+    };
+    cluster.network.lock().reply_faults.insert(0, std::sync::Arc::new(repeat_leaf));
+    cluster.network.lock().queried_nodes.clear();
+    assert_eq!(request_leaves(OBSERVER, 1).await, 200);
+    assert_eq!(cluster.network.lock().queried_nodes[0], 0);
+}
