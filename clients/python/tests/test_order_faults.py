@@ -268,21 +268,50 @@ def test_stale_node_hides_no_closure(basalt_binary, localnet, start_proxy):
     assert run_wallet(basalt_binary, localnet, *command).returncode == 1
 
 
-@pytest.mark.parametrize("has_batches", [True, False])
-def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy, has_batches):
-    account, paths = format_account_id(593), []
+@pytest.mark.parametrize("fault", ["omitted flag", "missing route", "other leaf"])
+def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy, fault):
+    account, url, paths = format_account_id(593), localnet.api_urls[0], []
     others = [format_account_id(number) for number in [*range(300), *range(10**6, 10**6 + 300)]]
     assert run_wallet(basalt_binary, localnet, "account", "close", account).returncode == 0
+    expected = [account, *(one for one in others[:300] if client.get_account(one).is_closed)]
 
     def omit_closures(handler, response):
         paths.append(handler.path)
-        if "/leaves" in handler.path and not has_batches:
+        if "/leaves" in handler.path and fault == "missing route":
             return {"status": 404, "code": "route_not_found"}
+        if "/leaves" in handler.path and fault == "other leaf":
+            open_account = format_account_id(593 - client.genesis.shard_count)
+            body = json.loads(handler.body.decode().replace(f'"{account}"', f'"{open_account}"'))
+            return httpx.post(url + handler.path, json=body, trust_env=False, timeout=60)
         return response.json() | {"closed": []} if "/flags" in handler.path else response
 
-    with Client(client.genesis, [start_proxy(localnet.api_urls[0], omit_closures).url]) as misled:
-        assert account in misled.list_closed_accounts([account, *others])
-    assert (len(paths) < len(others)) == has_batches
+    with Client(client.genesis, [start_proxy(url, omit_closures).url]) as misled:
+        assert misled.list_closed_accounts([account, *others]) == expected
+    if fault == "omitted flag":
+        assert len(paths) < len(others)
+
+
+def test_refused_batch_of_leaves_delays_no_other(localnet, client, start_proxy):
+    shard_count, batch_count = client.genesis.shard_count, 12
+    unopened = [(10**6 + index) * shard_count + 1 for index in range(1024 * batch_count)]
+    accounts = [format_account_id(number) for number in [10**6 * shard_count, *unopened]]
+    has_all_batches, batch_bodies, wait_results = threading.Event(), set(), []
+
+    def refuse_first_shard(handler, response):
+        if accounts[0] in handler.path:
+            wait_results.append(has_all_batches.wait(10))
+        elif accounts[0].encode() in handler.body:
+            return {"status": 413, "code": "request_too_large"}
+        elif "/leaves" in handler.path:
+            batch_bodies.add(handler.body)
+            if len(batch_bodies) == batch_count:
+                has_all_batches.set()
+        return response
+
+    proxy = start_proxy(localnet.api_urls[0], refuse_first_shard)
+    with Client(client.genesis, [proxy.url]) as proxied:
+        assert proxied.list_closed_accounts(accounts) == []
+    assert set(wait_results) == {True}
 
 
 def test_forbidden_submission_is_not_temporary(client, derive_sender, start_mock_node):

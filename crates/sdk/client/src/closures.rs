@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// Reads `accounts` in batches. Those of a failed batch are read singly, because a token or a proxy
-    /// may exclude that route.
+    /// may exclude that route, and leaves may be too large. The other batches continue meanwhile.
     async fn prove_closures(
         &self,
         accounts: Vec<AccountId>,
@@ -53,24 +53,21 @@ impl Client {
         {
             return self.read_closures(&accounts).await;
         }
-        let (mut closed, mut shards) = (HashSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
         for id in accounts {
             shards.entry(self.spec.get_shard(id)).or_default().push(id);
         }
         let reads = shards.iter().flat_map(|(&shard, ids)| {
             ids.chunks(MAX_PROVED_ACCOUNTS).map(move |ids| async move {
                 let request = |node| self.fetch_closures(node, shard, ids);
-                self.call_any(Some(shard), request).await.map_err(|_| ids)
+                match self.call_any(Some(shard), request).await {
+                    Ok(closed) => Ok(HashSet::from_iter(closed)),
+                    Err(_) => self.read_closures(ids).await,
+                }
             })
         });
-        let mut reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_BATCHES);
-        while let Some(result) = reads.next().await {
-            match result {
-                Ok(ids) => closed.extend(ids),
-                Err(ids) => closed.extend(self.read_closures(ids).await?),
-            }
-        }
-        Ok(closed)
+        let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(MAX_CONCURRENT_BATCHES);
+        reads.try_concat().await
     }
 
     async fn read_closures(
