@@ -128,6 +128,7 @@ impl Simulation {
     pub(super) fn start_process(&mut self, id: PeerId) -> Result<(), StoreError> {
         let machine = &mut self.machines[id.as_index()];
         let mut config = self.scenario.config.clone();
+        config.prefetch &= !self.scenario.adversary.forges_chunks(id);
         config.confirmed_unix_seconds = (self.now >= self.scenario.time_confirmation_start)
             .then_some(START_UNIX_MS / 1000 + self.now.as_secs());
         let setup = NodeSetup {

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use basalt_sim::{BlockRecord, LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
 use basalt_types::{AccountId, Height, ShardId};
+use rayon::prelude::*;
 
 use crate::support::*;
 
 const HOST_COUNT: usize = 12;
 const MEASURED_SECONDS: u32 = 12;
-/// A seed on which chunk budgets have overshot. A change of the protocol can alter its run.
-const BUDGET_OVERSHOOT_SEED: u64 = 8;
-/// A case with its offered rate, lowest rate and highest latency.
+const OVERLOAD_RUN_COUNT: u64 = 4;
+/// A case with its offered rate, lowest mean rate and highest latency.
 type Overload = (LoadCase, f64, f64, Duration);
-const CPU_OVERLOAD: Overload = (LoadCase::Healthy, 90_000.0, 50_000.0, Duration::from_secs(14));
+const CPU_OVERLOAD: Overload = (LoadCase::Healthy, 90_000.0, 60_000.0, Duration::from_secs(14));
 const LINK_OVERLOAD: Overload =
     (LoadCase::SlowHostLinks, 50_000.0, 40_000.0, Duration::from_secs(10));
 
@@ -95,23 +95,32 @@ fn list_block_sizes(report: &LoadReport) -> Vec<u32> {
     bodies.map(|body| body.chunks.iter().map(|chunk| chunk.witness_bytes).sum()).collect()
 }
 
-#[track_caller]
-fn check_sizes_are_steady(sizes: &[u32]) {
-    assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
+/// Returns the largest of `sizes` divided by the smallest.
+fn compute_size_ratio(sizes: &[u32]) -> f64 {
+    f64::from(*sizes.iter().max().unwrap()) / f64::from(*sizes.iter().min().unwrap())
 }
 
-fn check_overload(seed: u64, (case, offered_rate, min_rate, max_latency): Overload) -> TestResult {
+/// The figures of an overloaded run that single slow chunks change.
+#[derive(Debug)]
+struct OverloadResult {
+    transfers_per_second: f64,
+    /// The share of the shards' heights that lie between the execution and the inclusion of a chunk.
+    useful_share: f64,
+    /// How often a shard had no chunk in three or more consecutive blocks.
+    long_gap_count: usize,
+    /// The [`compute_size_ratio`] of the bytes in progress during two consecutive heights.
+    size_ratio: f64,
+}
+
+/// Checks the limits that every run must meet.
+fn measure_overload(
+    seed: u64,
+    (case, offered_rate, _, max_latency): Overload,
+) -> Result<OverloadResult, Violation> {
     let mut generator = start_case(seed, case, offered_rate, None)?;
     let report = generator.run_for(MEASURED_SECONDS)?;
     println!("seed {seed}, {case:?}: {report}");
-    assert!(report.transfers_per_second > min_rate);
     assert!(report.get_debit_latency(100) < max_latency);
-    assert!(find_longest_gap(&report.blocks) <= 2);
-
-    let shares = collect_byte_shares(&mut generator, &report)?;
-    let useful_count: usize = shares.iter().map(Vec::len).sum();
-    let total_count = shares.len() * usize::from(generator.simulation.scenario().shard_count);
-    assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
     // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
     assert!(report.compute_included_share() > 0.4);
     // That share also depends on where the interval cuts the cycles, and their mean length does not.
@@ -119,19 +128,49 @@ fn check_overload(seed: u64, (case, offered_rate, min_rate, max_latency): Overlo
     let cycle_blocks: usize =
         chunks().map(|chunk| 1 + usize::from(chunk.header.delay_blocks)).sum();
     assert!(100 * chunks().count() > 45 * cycle_blocks, "cycle_blocks {cycle_blocks}");
+
+    let shares = collect_byte_shares(&mut generator, &report)?;
+    let shard_count = generator.simulation.scenario().shard_count;
+    let useful_count: usize = shares.iter().map(Vec::len).sum();
+    let gaps = (0..shard_count).map(ShardId).flat_map(|shard| {
+        report.blocks.split(move |record| record.finalized.block.body.find_chunk(shard).is_some())
+    });
     let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
-    check_sizes_are_steady(&sizes);
+    Ok(OverloadResult {
+        transfers_per_second: report.transfers_per_second,
+        useful_share: useful_count as f64 / (shares.len() * usize::from(shard_count)) as f64,
+        long_gap_count: gaps.filter(|gap| gap.len() > 2).count(),
+        size_ratio: compute_size_ratio(&sizes),
+    })
+}
+
+/// Checks the limits that hold for several runs together, and returns their long gaps. The end of a
+/// single run's interval alone moves its rate by a tenth.
+fn check_overload(overload @ (_, _, min_rate, _): Overload) -> Result<usize, Violation> {
+    let results =
+        list_seeds(OVERLOAD_RUN_COUNT).into_par_iter().map(|seed| measure_overload(seed, overload));
+    let results: Vec<_> = results.collect::<Result<_, _>>()?;
+    println!("{results:?}");
+    let compute_mean = |get_value: fn(&OverloadResult) -> f64| {
+        results.iter().map(get_value).sum::<f64>() / results.len() as f64
+    };
+    assert!(compute_mean(|result| result.transfers_per_second) > min_rate);
+    assert!(compute_mean(|result| result.useful_share) > 0.98);
+    assert!(compute_mean(|result| result.size_ratio) < 1.9);
+    Ok(results.iter().map(|result| result.long_gap_count).sum())
+}
+
+/// Saturated hosts lose about one chunk in 1,000. Budgets that overshoot together lose those of many shards.
+#[test]
+fn overloaded_hosts_give_steady_blocks_and_lose_few_chunks() -> TestResult {
+    assert!(check_overload(CPU_OVERLOAD)? < OVERLOAD_RUN_COUNT as usize);
     Ok(())
 }
 
 #[test]
-fn chunk_budgets_do_not_overshoot_together() -> TestResult {
-    check_overload(BUDGET_OVERSHOOT_SEED, CPU_OVERLOAD)
-}
-
-#[test]
-fn overload_gives_steady_blocks() -> TestResult {
-    [CPU_OVERLOAD, LINK_OVERLOAD].into_iter().try_for_each(|case| check_overload(get_seed(), case))
+fn overloaded_links_give_steady_blocks_and_lose_no_chunk() -> TestResult {
+    assert_eq!(check_overload(LINK_OVERLOAD)?, 0);
+    Ok(())
 }
 
 /// Only a load that one block's cycle cannot carry may make full and empty blocks alternate.
@@ -141,7 +180,8 @@ fn load_below_the_capacity_of_one_block_gives_steady_full_blocks() -> TestResult
         let report = measure_case(case, rate, None)?;
         assert!(report.transfers_per_second > 0.95 * rate);
         assert!(report.compute_included_share() > 0.97);
-        check_sizes_are_steady(&list_block_sizes(&report));
+        let sizes = list_block_sizes(&report);
+        assert!(compute_size_ratio(&sizes) < 2.0, "{sizes:?}");
     }
     Ok(())
 }
@@ -156,7 +196,7 @@ fn overload_gives_steady_full_blocks() {
         let report = measure_case(case, offered_rate, None).unwrap();
         assert!(report.transfers_per_second > min_rate);
         let (share, sizes) = (report.compute_included_share(), list_block_sizes(&report));
-        let is_steady = *sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap();
+        let is_steady = compute_size_ratio(&sizes) < 2.0;
         assert!(share > 0.97 && is_steady, "known issue: included share {share}, sizes {sizes:?}");
     }
 }
