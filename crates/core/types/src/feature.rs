@@ -96,8 +96,6 @@ pub enum Feature {
     GuaranteedHolds,
     /// The pause after a restart counts each shard's chunks, from the last step of the chain time on.
     ShardPauses,
-    /// Members accept a whole witness whose chunk follows a proposal.
-    EarlyWitnesses,
 }
 
 impl Feature {
@@ -145,7 +143,6 @@ impl Feature {
             | Self::CompletionKeyProofs
             | Self::GuaranteedHolds
             | Self::ShardPauses
-            | Self::EarlyWitnesses
             | Self::ExpiringSettlements => ProtocolVersion::V6,
         }
     }

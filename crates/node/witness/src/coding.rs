@@ -65,19 +65,6 @@ pub enum PayloadFormat {
     Segment(u8),
     /// A witness as a delta against the chunk's segments.
     Delta(DeltaHeader),
-    /// A whole witness whose chunk follows the proposal with this hash. See [`DeltaHeader::proposed_parent`].
-    EarlyWitness(Hash),
-}
-
-impl PayloadFormat {
-    /// Returns the proposal that the chunk follows, if the payload is *early*.
-    pub fn find_proposed_parent(self) -> Option<Hash> {
-        match self {
-            Self::Delta(header) => header.proposed_parent,
-            Self::EarlyWitness(parent_hash) => Some(parent_hash),
-            Self::Witness | Self::Segment(_) => None,
-        }
-    }
 }
 
 /// What a member needs to know before it decodes a delta.
@@ -103,7 +90,6 @@ pub fn hash_segment_roots(parts_roots: impl Iterator<Item = Hash>) -> Hash {
 const WITNESS_FORMAT_BYTES: [u8; 5] = [0; 5];
 const SEGMENT_TAG: u8 = 0x80;
 const DELTA_TAG: u8 = 0x81;
-const EARLY_WITNESS_TAG: u8 = 0x82;
 
 impl BorshSerialize for PayloadFormat {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -111,7 +97,6 @@ impl BorshSerialize for PayloadFormat {
             Self::Witness => WITNESS_FORMAT_BYTES.serialize(writer),
             Self::Segment(index) => (SEGMENT_TAG, index).serialize(writer),
             Self::Delta(header) => (DELTA_TAG, header).serialize(writer),
-            Self::EarlyWitness(parent_hash) => (EARLY_WITNESS_TAG, parent_hash).serialize(writer),
         }
     }
 }
@@ -121,7 +106,6 @@ impl BorshDeserialize for PayloadFormat {
         match read_value(reader)? {
             SEGMENT_TAG => read_value(reader).map(Self::Segment),
             DELTA_TAG => read_value(reader).map(Self::Delta),
-            EARLY_WITNESS_TAG => read_value(reader).map(Self::EarlyWitness),
             0 if read_value::<[u8; 4]>(reader)? == WITNESS_FORMAT_BYTES[1..] => Ok(Self::Witness),
             _ => Err(build_invalid_data(
                 "the witness has same-block credits; set protocol.same_block_credits = false on its producer",
@@ -141,13 +125,12 @@ pub fn get_max_segment_bytes(spec: &ChainSpec) -> usize {
 pub struct PayloadId {
     pub shard: ShardId,
     pub is_backup: bool,
-    /// 0 for the first witness, 1 for the delta, from 2 on for growth, 126 for the early witness,
-    /// 127 for the early delta, and from 128 on for segments.
+    /// 0 for the first witness, 1 for the delta, from 2 on for growth, 127 for the early delta, and
+    /// from 128 on for segments.
     pub index: u8,
 }
 
 impl PayloadId {
-    const EARLY_WITNESS_INDEX: u8 = 126;
     const EARLY_DELTA_INDEX: u8 = 127;
     const FIRST_SEGMENT_INDEX: u8 = 128;
 
@@ -158,7 +141,7 @@ impl PayloadId {
 
     /// Returns whether the payload may be sent before the parent of its height is final.
     pub fn may_precede_parent(self) -> bool {
-        self.index >= Self::EARLY_WITNESS_INDEX
+        self.index >= Self::EARLY_DELTA_INDEX
     }
 
     /// Returns whether the payload is a prefetch segment.
@@ -170,7 +153,7 @@ impl PayloadId {
     pub(crate) fn is_valid(self) -> bool {
         match self.index.checked_sub(Self::FIRST_SEGMENT_INDEX) {
             Some(segment_index) => usize::from(segment_index) < MAX_SEGMENT_COUNT,
-            None => self.index <= MAX_GROWTH_COUNT + 1 || self.may_precede_parent(),
+            None => self.index <= MAX_GROWTH_COUNT + 1 || self.index == Self::EARLY_DELTA_INDEX,
         }
     }
 }
@@ -225,7 +208,6 @@ impl Manifest {
             (PayloadFormat::Segment(index), _) => PayloadId::from_segment(self.shard, index).index,
             (PayloadFormat::Delta(DeltaHeader { proposed_parent: None, .. }), _) => 1,
             (PayloadFormat::Delta(_), _) => PayloadId::EARLY_DELTA_INDEX,
-            (PayloadFormat::EarlyWitness(_), _) => PayloadId::EARLY_WITNESS_INDEX,
             (PayloadFormat::Witness, 0) => 0,
             (PayloadFormat::Witness, growth_index) => growth_index.min(MAX_GROWTH_COUNT + 1) + 1,
         };
@@ -237,7 +219,6 @@ impl Manifest {
         let may_prefetch = !self.is_backup && self.growth_index == 0;
         let is_format_valid = match self.format {
             PayloadFormat::Witness => true,
-            PayloadFormat::EarlyWitness(_) => may_prefetch,
             PayloadFormat::Segment(_) => {
                 may_prefetch && self.layout.witness_bytes as usize <= get_max_segment_bytes(spec)
             }

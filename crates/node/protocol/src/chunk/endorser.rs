@@ -40,11 +40,6 @@ impl ValidatedChunk {
         let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
         Self { chunk, endorsement: Endorsement { shard, pointer, share, is_backup, started_at } }
     }
-
-    /// Leaves `wait`, a wait for the parent's finality, out of this node's reported speed.
-    pub(super) fn exclude_wait(&mut self, wait: Duration) {
-        self.endorsement.started_at += wait;
-    }
 }
 
 /// Syncs validated chunks to disk, several per fsync, and then sends their endorsements.

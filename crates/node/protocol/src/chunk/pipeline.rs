@@ -11,11 +11,11 @@ use super::endorser::ValidatedChunk;
 use super::prefetcher::{BuiltSegment, Prefetcher};
 use super::preparation::PreparedChunk;
 use super::producer::{Producer, Stage};
-use super::validation::{Validation, WitnessValidator};
+use super::validation::WitnessValidator;
 use super::{ChunkSource, ProposalState, progress::Progress};
 use crate::consensus::tally::Aggregation;
 use crate::context::{Context, Outbox};
-use crate::{Event, HeightMessage, WitnessPart};
+use crate::{Event, HeightMessage, HeightStep, WitnessPart};
 
 /// The result of a job for one chunk.
 #[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
@@ -31,7 +31,10 @@ pub(crate) enum ChunkJobResult {
         index: u8,
         result: Result<Arc<VerifiedSegment>, String>,
     },
-    WitnessValidated(Validation),
+    WitnessValidated {
+        is_backup: bool,
+        result: Result<ValidatedChunk, String>,
+    },
     EndorsementsAggregated(Aggregation),
     EvidenceVerified {
         is_certificate: bool,
@@ -112,23 +115,9 @@ impl ChunkPipeline {
         pipeline
     }
 
-    /// Returns the early chunks that this node has found valid. The parent has just become final.
-    pub fn take_early_chunks(&mut self, context: &mut Context) -> Vec<ValidatedChunk> {
-        let validations = self.witnesses.observe_parent(context, &self.height).into_iter();
-        validations.filter_map(|(shard, one)| self.accept_validation(context, shard, one)).collect()
-    }
-
-    /// Returns the valid chunk, or bans the producer. The parent must be final.
-    fn accept_validation(
-        &self,
-        context: &mut Context,
-        shard: ShardId,
-        Validation { is_backup, result, .. }: Validation,
-    ) -> Option<ValidatedChunk> {
-        let producer = self.height.duties().select_producer(shard, is_backup);
-        result
-            .map_err(|reason| context.ban_peer(producer, format!("invalid witness: {reason}")))
-            .ok()
+    /// Validates the early chunks of other producers. The parent has just become final.
+    pub fn start_early_validations(&mut self, context: &mut Context) {
+        self.witnesses.observe_parent(context, &self.height);
     }
 
     /// Discards the early chunks whose proposal has not become the parent.
@@ -254,11 +243,18 @@ impl ChunkPipeline {
                     context.ban_peer(producer, format!("invalid segment: {reason}"));
                 }
             },
-            ChunkJobResult::WitnessValidated(validation) => {
-                let validation =
-                    self.witnesses.finish_validation(context, (height, shard), validation)?;
-                return self.accept_validation(context, shard, validation);
-            }
+            ChunkJobResult::WitnessValidated { is_backup, result } => match result {
+                Ok(validated) => {
+                    self.witnesses.running.remove(&shard);
+                    context.report_chunk_step(height.height(), shard, HeightStep::WitnessValidated);
+                    return Some(validated);
+                }
+                Err(reason) => {
+                    self.witnesses.running.remove(&shard);
+                    let producer = height.duties().select_producer(shard, is_backup);
+                    context.ban_peer(producer, format!("invalid witness: {reason}"));
+                }
+            },
             ChunkJobResult::EndorsementsAggregated(output) => {
                 self.aggregators.get_mut(&shard)?.finish_aggregation(context, output)
             }
@@ -273,9 +269,6 @@ impl ChunkPipeline {
     /// Performs the duties that need no vote record: those of a relay, member and aggregator.
     pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
         let height = &self.height;
-        if let Some(latest) = proposal.latest.as_ref().filter(|_| !height.is_parent_final()) {
-            self.witnesses.observe_proposal(context, height, &latest.head);
-        }
         context
             .run_dissemination(height, |environment| self.dissemination.poll(environment, height));
         for aggregator in self.aggregators.values_mut() {

@@ -5,7 +5,6 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_types::{Block, ChunkHeader, Height, ShardId, ValidatorId};
-use basalt_witness::ChunkHeight;
 
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
@@ -37,6 +36,23 @@ pub(crate) struct Proposal {
     /// The state after it.
     pub head: Arc<ChainHead>,
     pub received_at: Duration,
+    /// Whether it has the prevote certificate of the current round.
+    pub is_prevoted: bool,
+}
+
+impl Proposal {
+    /// Returns whether it has its prevotes, and most shards had a certificate by the middle of its
+    /// window. An earlier chunk would compete with the block's verification. Where most certificates are
+    /// slow, members need the idle time before finality, and early chunks would only slow the votes.
+    pub(super) fn permits_early_chunks(&self) -> bool {
+        let (spec, chunks) = (self.head.spec(), self.block.body.chunks.iter());
+        let fast_chunks = chunks.filter(|chunk| {
+            chunk.header.delay_blocks == 0
+                && 2 * u32::from(chunk.certified_after_ms)
+                    <= spec.parameters().endorsement_timeout_ms
+        });
+        self.is_prevoted && 2 * fast_chunks.count() >= spec.shard_count().into()
+    }
 }
 
 pub(crate) struct ChunkPipelines {
@@ -47,8 +63,8 @@ pub(crate) struct ChunkPipelines {
     late: Vec<ChunkPipeline>,
     /// The latest one of the current height.
     proposal: Option<Proposal>,
-    /// The time from the start of the previous height to that of the current one.
-    previous_interval: Duration,
+    /// Since when it has permitted early chunks.
+    early_since: Option<Duration>,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -61,7 +77,7 @@ impl ChunkPipelines {
             current,
             late: Vec::new(),
             proposal: None,
-            previous_interval: Duration::ZERO,
+            early_since: None,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -203,28 +219,25 @@ impl ChunkPipelines {
         certified_at.is_some_and(|time| time < self.current.height.get_deadline())
     }
 
-    /// Plans the chunks that may follow a new proposal, and passes it to those that this node produces.
+    /// Passes a new proposal to the shards whose next chunk this node produces.
     fn observe_proposal(
         &mut self,
         context: &Context,
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         proposal: &Proposal,
     ) {
-        let known = self.proposal.replace(proposal.clone());
-        let is_new = known.is_none_or(|known| !Arc::ptr_eq(&known.block, &proposal.block));
-        let Some(next) = self.next.as_ref().filter(|_| is_new && context.chain.config.prefetch)
-        else {
-            return;
-        };
-        for (&shard, source) in sources.iter_mut() {
-            if next.prefetchers.contains_key(&shard) {
-                source.observe_proposal(&context.chain, proposal);
+        if self.proposal.as_ref().is_none_or(|known| !Arc::ptr_eq(&known.block, &proposal.block)) {
+            for shard in self.next.iter().flat_map(|next| next.prefetchers.keys()) {
+                sources
+                    .get_mut(shard)
+                    .into_iter()
+                    .for_each(|source| source.observe_proposal(&context.chain, proposal));
             }
-            let mut observation =
-                self.build_observation(context, shard, (&proposal.block, &proposal.head));
-            observation.voting_time = next.height.start.saturating_sub(context.timers.now());
-            source.planner().observe_proposal(context, observation);
         }
+        self.proposal = Some(proposal.clone());
+        self.early_since = proposal
+            .permits_early_chunks()
+            .then(|| self.early_since.unwrap_or(context.timers.now()));
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -237,50 +250,6 @@ impl ChunkPipelines {
         self.current.find_running_start(block)
     }
 
-    /// Returns what `block`, which is of the current height and leads to `head`, shows of `shard`.
-    fn build_observation(
-        &self,
-        context: &Context,
-        shard: ShardId,
-        (block, head): (&Block, &ChainHead),
-    ) -> Observation {
-        let ChunkHeight { parent, recent_blocks, .. } = &self.current.height;
-        let mut observation = Observation::new([parent, head], shard, block);
-        let iter_progress = || {
-            let pipelines = self.late.iter().chain([&self.current]);
-            pipelines.filter_map(|pipeline| pipeline.progress.get(&shard))
-        };
-        if let Some(chunk) = block.body.find_chunk(shard) {
-            let endorsed_hash = chunk.compute_endorsed_hash();
-            observation.reported_latency =
-                iter_progress().find_map(|progress| progress.find_latency(endorsed_hash));
-            let execution_height = chunk.header.get_execution_height();
-            let pipeline = self.late.iter().find(|late| late.height.height() == execution_height);
-            let overrun = pipeline.and_then(|late| {
-                late.progress
-                    .get(&shard)?
-                    .get_certificate_time()?
-                    .checked_sub(late.height.get_deadline())
-            });
-            observation.certificate_overrun = overrun.unwrap_or_default();
-            let duties = parent.find_duties(execution_height);
-            observation.is_producer_late = duties.is_some_and(|duties| {
-                list_suspects(&context.chain).contains(&duties.get_chunk_producer(shard))
-            });
-            // A shard builds once a block has included its previous chunk.
-            let chunk_parent = recent_blocks.iter().rev().nth(chunk.header.delay_blocks.into());
-            let builder_count = chunk_parent.map_or(usize::MAX, |one| one.body.chunks.len());
-            observation.builder_ratio =
-                block.body.chunks.len() as f64 / builder_count.max(1) as f64;
-        }
-        observation.previous_interval = self.previous_interval;
-        let deadline = self.current.height.get_deadline();
-        observation.has_timely_certificate = (iter_progress())
-            .filter_map(Progress::get_certificate_time)
-            .any(|received_at| received_at < deadline);
-        observation
-    }
-
     /// Starts the height after `block`, which has just become the head.
     pub fn observe_block(
         &mut self,
@@ -288,20 +257,40 @@ impl ChunkPipelines {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         block: &Block,
     ) {
-        let may_close_early = self.next.is_some() && context.chain.config.prefetch;
-        let proposal = self.proposal.take().filter(|_| may_close_early);
-        let voting_time =
-            proposal.map_or(Duration::ZERO, |one| context.timers.now() - one.received_at);
+        self.proposal = None;
+        let may_prefetch = self.next.is_some() && context.chain.config.prefetch;
+        let early_since = self.early_since.take().filter(|_| may_prefetch);
+        let voting_time = early_since.map_or(Duration::ZERO, |time| context.timers.now() - time);
         for (&shard, source) in sources.iter_mut() {
-            let mut observation =
-                self.build_observation(context, shard, (block, &context.chain.head));
+            let heads = [&*self.current.height.parent, &context.chain.head];
+            let mut observation = Observation::new(heads, shard, block);
             observation.voting_time = voting_time;
+            observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
+                let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
+                pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())
+            });
+            if let Some(chunk) = block.body.find_chunk(shard) {
+                let duties =
+                    self.current.height.parent.find_duties(chunk.header.get_execution_height());
+                observation.is_producer_late = duties.is_some_and(|duties| {
+                    list_suspects(&context.chain).contains(&duties.get_chunk_producer(shard))
+                });
+                // A shard builds once a block has included its previous chunk.
+                let mut blocks = context.chain.recent_blocks.iter().rev();
+                let parent = blocks.nth(1 + usize::from(chunk.header.delay_blocks));
+                let builder_count =
+                    parent.map_or(usize::MAX, |recent| recent.finalized.block.body.chunks.len());
+                observation.builder_ratio =
+                    block.body.chunks.len() as f64 / builder_count.max(1) as f64;
+            }
+            let deadline = self.current.height.get_deadline();
+            observation.has_timely_certificate = (self.iter_pipelines())
+                .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())
+                .any(|received_at| received_at < deadline);
             source.planner().observe_block(context, observation);
         }
-        self.previous_interval =
-            context.chain.height_start.saturating_sub(self.current.height.start);
         let mut current = ChunkPipeline::new(context, self.next.take());
-        current.take_early_chunks(context).into_iter().for_each(|one| self.writer.queue_chunk(one));
+        current.start_early_validations(context);
         self.next = current.predict_next(context);
         self.late.push(std::mem::replace(&mut self.current, current));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));

@@ -102,6 +102,8 @@ pub(super) struct Prefetcher {
     shard: ShardId,
     /// Whether a job is running, or a limit has ended the segments.
     is_blocked: bool,
+    /// Whether the budget or the relay allowance has left out any pending work.
+    is_limited: bool,
     /// When the latest job started, unless the next one is due at once.
     started_at: Option<Duration>,
     is_closed: bool,
@@ -111,11 +113,20 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub fn new(shard: ShardId) -> Self {
         let sent = SentSegments::default();
-        Self { shard, is_blocked: false, started_at: None, is_closed: false, sent }
+        Self {
+            shard,
+            is_blocked: false,
+            is_limited: false,
+            started_at: None,
+            is_closed: false,
+            sent,
+        }
     }
 
-    pub fn has_segments(&self) -> bool {
-        !self.sent.segments.is_empty()
+    /// Returns whether the chunk may close before its parent is final. One that needs more space waits
+    /// for that block's budget and allowance.
+    pub fn permits_early_chunk(&self) -> bool {
+        !self.sent.segments.is_empty() && !self.is_limited
     }
 
     /// Leaves the relays before `relay_index` to an early delta.
@@ -165,6 +176,7 @@ impl Prefetcher {
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
         let mut input =
             source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
+        self.is_limited = input.is_full;
         if plan.is_congested {
             if input.is_full || source.has_copy_backlog() {
                 return;
@@ -206,6 +218,7 @@ impl Prefetcher {
         encoder.next_relay_index = self.sent.next_relay_index;
         let mut audience = encoder.build_audience(height, recipients);
         let Some(allowance) = audience.allowance.limit_to_segment(encoder.next_relay_index) else {
+            self.is_limited = true;
             return;
         };
         audience.allowance = allowance;

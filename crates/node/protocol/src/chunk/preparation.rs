@@ -5,12 +5,11 @@ use std::{sync::Arc, time::Duration};
 use basalt_chain::ChainHead;
 use basalt_kernel::HeightJob;
 use basalt_runtime::{BuiltChunk, ParentState, VerifiedBatch, build_next_chunk};
-use basalt_types::{Feature, Hash, ShardId};
+use basalt_types::{Hash, ShardId};
 use basalt_witness::{ChunkHeight, Recipients};
 use bytes::Bytes;
 
 use super::payloads::{Audience, PayloadEncoder};
-use super::planner::Plan;
 use super::prefetcher::{CLOSING_DIVISOR, SentSegments};
 use super::recipients::choose_recipients;
 use super::{BuildInput, ChunkJobResult, ChunkSource};
@@ -30,9 +29,7 @@ pub(super) struct ChunkSetup {
     pub prefetched_at: Option<Duration>,
     /// The parent of an early chunk.
     proposed_parent: Option<Hash>,
-    /// That of the payload for the members without segments.
-    witness_format: PayloadFormat,
-    /// When its early payloads were sent.
+    /// When its delta was sent.
     pub early_sent_at: Option<Duration>,
 }
 
@@ -92,7 +89,7 @@ impl ChunkSetup {
         let witness = Bytes::from(std::mem::take(&mut built.witness));
         let delta = prefetched
             .map(|audience| (audience, segments.encode_delta(&witness, self.proposed_parent)));
-        let whole = others.map(|audience| (audience, (self.witness_format, witness.clone())));
+        let whole = others.map(|audience| (audience, (PayloadFormat::Witness, witness.clone())));
         let payloads = delta.into_iter().chain(whole).map(|(audience, (format, bytes))| {
             let manifest = self.encoder.build_manifest(&audience, format, bytes.len());
             (audience.recipients, self.encoder.encode_parts(manifest, bytes))
@@ -109,11 +106,12 @@ pub(super) fn start_build(
     (height, parent): (&ChunkHeight, &ChainHead),
     source: &mut impl ChunkSource,
     shard: ShardId,
-    (mut plan, budget_divisor): (Plan, usize),
+    budget_divisor: usize,
     segments: SentSegments,
 ) {
     context.report_chunk_step(height.height(), shard, crate::HeightStep::ChunkClosed);
     let recipients = segments.keep_recipients(choose_recipients(context, height.duties(), shard));
+    let mut plan = source.planner().plan();
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
     plan.byte_budget = plan.byte_budget.min(max_witness_bytes) / budget_divisor;
     let mut encoder = PayloadEncoder::new(context, height, shard, plan);
@@ -142,10 +140,6 @@ pub(super) fn start_build(
         encoder,
         prefetched_at: segments.started_at,
         proposed_parent: is_early.then_some(parent_hash),
-        witness_format: match is_early && height.duties().rules().has(Feature::EarlyWitnesses) {
-            true => PayloadFormat::EarlyWitness(parent_hash),
-            false => PayloadFormat::Witness,
-        },
         early_sent_at: None,
     };
     let audiences = setup.split_recipients(height, &segments);

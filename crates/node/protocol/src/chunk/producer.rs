@@ -1,15 +1,15 @@
 //! One turn as a chunk producer: building the chunk at the start of its height, and sending it.
 //!
-//! A chunk whose send time precedes the finality of its parent is *early*: it is built on the parent's
-//! proposal, and members receive and validate it during the votes. A slow vote, or a block that waits
-//! for its deadline, then leaves the next chunks their lead. The announcement and the endorsements wait for finality.
-//! A proposal that fails wastes one chunk, because each height has at most one early one.
+//! A prefetched chunk whose send time precedes the finality of its parent is *early*: it is built on
+//! the parent's prevoted proposal, and its delta travels with the precommits. A block that waits for its
+//! deadline then costs the next chunks less lead. Everything else, and each member, waits for finality.
+//! A proposal that fails wastes one delta, because each height has at most one early chunk.
 
 use std::{sync::Arc, time::Duration};
 
 use basalt_kernel::Timers;
 use basalt_runtime::BuildError;
-use basalt_types::{Feature, Hash, IncludedChunk, ShardId};
+use basalt_types::{Hash, IncludedChunk, ShardId};
 use basalt_witness::{ChunkHeight, Dissemination};
 
 use super::certificate_sender::CertificateSender;
@@ -21,8 +21,6 @@ use crate::OmissionCause;
 use crate::context::Context;
 
 const REBUILD_DELAY_MS: u32 = 40;
-/// A chunk is early only if the relay allowance has room for this multiple of its predecessor.
-const GROWTH_MARGIN_FACTOR: usize = 2;
 
 pub(super) enum Stage {
     /// The next attempt to build starts at this time or later.
@@ -68,21 +66,18 @@ impl Producer {
         shard: ShardId,
         prefetcher: &mut Prefetcher,
     ) -> Option<Self> {
-        let (plan, parent) = (source.planner().find_early_plan()?, &proposal.head);
+        let (plan, parent) = (source.planner().plan(), &proposal.head);
         let earliest_start = height.start.saturating_sub(plan.lead_time + plan.build_time);
-        let may_precede_parent =
-            prefetcher.has_segments() || height.duties().rules().has(Feature::EarlyWitnesses);
-        let is_due = may_precede_parent
+        let is_due = prefetcher.permits_early_chunk()
+            && proposal.permits_early_chunks()
             && context.timers.poll_deadline(earliest_start).is_ready()
-            // Relays derive a larger allowance from the parent only once it is final.
-            && GROWTH_MARGIN_FACTOR * plan.expected_bytes <= context.chain.estimate_allowance_bytes(shard)
             && Arc::ptr_eq(parent.duties(), height.duties())
             && parent.state().check_replication(&context.chain.spec, shard).is_ok()
             && source.is_current(&context.chain)
             && source.has_all_batches()
             && source.poll_early_candidates(&mut context.timers).is_ready();
         is_due.then(|| {
-            start_build(context, (height, parent), source, shard, (plan, 1), prefetcher.close());
+            start_build(context, (height, parent), source, shard, 1, prefetcher.close());
             let omission_cause = Some(OmissionCause::ProducerBehind);
             Self {
                 stage: Stage::Idle,
@@ -147,7 +142,7 @@ impl Producer {
                     (height, &height.parent),
                     source,
                     self.shard,
-                    (plan, budget_divisor),
+                    budget_divisor,
                     segments,
                 );
             }
@@ -181,7 +176,7 @@ impl Producer {
     }
 
     /// Sends the witness and announces the chunk, once its send time has come. Before the parent is
-    /// final, it sends only the early payloads.
+    /// final, it sends only the delta.
     pub fn poll_prepared(
         &mut self,
         context: &mut Context,

@@ -25,8 +25,8 @@ const BODY_DELAY_MS: u32 = 450;
 /// producer would otherwise have the block first, and build.
 const NOTICE_MARGIN_MS: u32 = 80;
 
-/// An early payload is in transit for about this long. Any further time is a wait for its parent.
-pub(super) const EARLY_TRANSFER_MS: u32 = 200;
+/// An early delta is in transit for about this long. Any further time is a wait for its parent.
+const EARLY_TRANSFER_MS: u32 = 200;
 
 /// The most that the shard's replicas have been sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

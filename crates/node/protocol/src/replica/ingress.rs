@@ -19,7 +19,6 @@ use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, V
 use super::follower::Follower;
 use super::turn::{Parent, Turn};
 use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
-use crate::chunk::Planner;
 use crate::{Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
@@ -212,8 +211,6 @@ impl Ingress {
             return;
         }
         let parent = match follower.find_pending_chunk(self.build_height..open_height) {
-            // The previous chunk is early, and its body leaves only once its parent is final.
-            _ if open_height > context.chain.height().next() => Parent::Unknown,
             Some(chunk) => Parent::Pending(chunk),
             None if open_height == context.chain.height() => Parent::Applied(self.last_body_hash),
             None => Parent::Unknown,
@@ -259,8 +256,13 @@ impl Ingress {
         self.due_resend_key = self.applied_chunk_count.checked_sub(timeout_chunks);
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, planner: &Planner) {
-        let (open_height, build_time) = planner.predict_next_close(context);
+    pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
+        let chunk_time = context.chain.height_start.saturating_sub(lead_time);
+        let (open_height, build_time) = if context.timers.now() < chunk_time {
+            (context.chain.height(), chunk_time)
+        } else {
+            (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
+        };
         self.prepare_turn(context, follower, open_height);
         if !self.unsent.is_empty() && self.poll_batch(&mut context.timers, build_time).is_ready() {
             self.forwarded_at = context.timers.now();

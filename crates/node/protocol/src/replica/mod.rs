@@ -182,6 +182,6 @@ impl Replica {
             self.ingress.mempool.observe_counted_credits(credits);
         }
         self.details.poll(context);
-        self.ingress.poll(context, &self.follower, &self.planner);
+        self.ingress.poll(context, &self.follower, self.planner.plan().lead_time);
     }
 }

@@ -55,11 +55,8 @@ impl Slot {
         let recipients = manifest.find_recipients(height.duties())?;
         let producer = manifest.get_producer(height.duties());
         // Peers of the previous release do not decode the other formats.
-        let is_format_active = match manifest.format {
-            PayloadFormat::Witness => true,
-            PayloadFormat::EarlyWitness(_) => height.duties().rules().has(Feature::EarlyWitnesses),
-            _ => height.duties().rules().has(Feature::Prefetch),
-        };
+        let is_format_active = manifest.format == PayloadFormat::Witness
+            || height.duties().rules().has(Feature::Prefetch);
         // The nodes that handle one segment have different heads.
         let is_valid = manifest.height == height.height()
             && is_format_active
@@ -159,7 +156,7 @@ impl Dissemination {
             PayloadFormat::Delta(DeltaHeader { segment_count, .. }) => {
                 self.request_segments(environment, height, &part.manifest, segment_count)
             }
-            PayloadFormat::Witness | PayloadFormat::EarlyWitness(_) => {}
+            PayloadFormat::Witness => {}
         }
         environment.outputs.push(Output::WitnessReceived(part.manifest.shard));
         Some(parts)

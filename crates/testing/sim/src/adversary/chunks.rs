@@ -9,12 +9,12 @@ use basalt_protocol::{
     decode_witness, encode_witness,
 };
 use basalt_runtime::{BuiltChunk, validate_witness};
-use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, PeerId, ShardId, SigningPayload, ValidatorId};
+use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
 use rand::RngExt;
 
 use super::flooding::FLOODING_BEHAVIORS;
 use super::forgery::Forger;
-use super::{Adversary, AdversaryPlan, Behavior, Envelope};
+use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 
 const PRODUCER_BEHAVIORS: [Behavior; 12] = [
@@ -31,14 +31,6 @@ const PRODUCER_BEHAVIORS: [Behavior; 12] = [
     Behavior::PaddedWitness,
     Behavior::ConflictingLayouts,
 ];
-
-impl AdversaryPlan {
-    /// Returns whether `node` may replace its chunks. The adversary decodes only whole witnesses on a final parent.
-    pub(crate) fn forges_chunks(&self, node: PeerId) -> bool {
-        self.validators.contains(&ValidatorId(node.0))
-            && PRODUCER_BEHAVIORS.iter().any(|behavior| self.behaviors.contains(behavior))
-    }
-}
 
 impl Adversary {
     /// Returns whether `envelope` belongs to a chunk that the adversary replaces by a forged one.

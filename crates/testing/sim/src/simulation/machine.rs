@@ -128,7 +128,6 @@ impl Simulation {
     pub(super) fn start_process(&mut self, id: PeerId) -> Result<(), StoreError> {
         let machine = &mut self.machines[id.as_index()];
         let mut config = self.scenario.config.clone();
-        config.prefetch &= !self.scenario.adversary.forges_chunks(id);
         config.confirmed_unix_seconds = (self.now >= self.scenario.time_confirmation_start)
             .then_some(START_UNIX_MS / 1000 + self.now.as_secs());
         let setup = NodeSetup {
@@ -450,9 +449,7 @@ impl Simulation {
             Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
             Event::PayloadSent { format, byte_count } => {
                 let name = match format {
-                    PayloadFormat::Witness | PayloadFormat::EarlyWitness(_) => {
-                        "payload_bytes.witness"
-                    }
+                    PayloadFormat::Witness => "payload_bytes.witness",
                     PayloadFormat::Segment(_) => "payload_bytes.segment",
                     PayloadFormat::Delta(_) => "payload_bytes.delta",
                 };

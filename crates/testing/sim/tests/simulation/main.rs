@@ -10,7 +10,6 @@ mod confirmations;
 mod congestion;
 mod consensus_traffic;
 mod delivery;
-mod early_chunks;
 mod epochs;
 mod flooding;
 mod forged_history;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat, ProtocolConfig};
 use basalt_sim::{Attack, BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation};
-use basalt_types::{PeerId, ShardId};
+use basalt_types::{Hash, Height, PeerId, ShardId, VoteKind};
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -145,7 +145,7 @@ fn members_that_a_committee_adds_get_the_whole_witness() -> TestResult {
             match part.manifest.format {
                 PayloadFormat::Segment(_) => _ = prefetched.insert(key),
                 PayloadFormat::Delta(_) => assert!(prefetched.contains(&key), "{key:?}"),
-                PayloadFormat::Witness | PayloadFormat::EarlyWitness(_) => _ = added.insert(key),
+                PayloadFormat::Witness => _ = added.insert(key),
             }
             Some(Duration::ZERO)
         }
@@ -241,5 +241,75 @@ fn chunk_after_a_late_one_has_segments_before_its_parent_is_final() -> TestResul
     assert!(segment_heights.borrow().contains(&late_height.saturating_add(2)));
     let chunks = list_chunks(finalize_blocks(&mut simulation, 1)?, ShardId(0));
     assert_eq!(chunks.first().map(|chunk| chunk.header.delay_blocks), Some(0));
+    Ok(())
+}
+
+/// The height, the shard and the `proposed_parent` of each delta.
+type Deltas = BTreeSet<(Height, ShardId, Option<Hash>)>;
+
+/// Finalizes `block_count` blocks with slow precommits, and without the messages that `is_dropped` selects.
+fn collect_deltas(
+    simulation: &mut Simulation,
+    block_count: u32,
+    is_dropped: impl Fn(PeerId, &Message) -> bool + 'static,
+) -> Result<Deltas, Violation> {
+    let deltas = Rc::new(RefCell::new(Deltas::new()));
+    let shared = deltas.clone();
+    simulation.set_interceptor(build_filter(move |_, to, message| {
+        if let Some(Manifest { height, shard, format: PayloadFormat::Delta(header), .. }) =
+            find_manifest(message)
+        {
+            shared.borrow_mut().insert((height, shard, header.proposed_parent));
+        }
+        let is_precommit = matches!(message, Message::AtHeight(_, HeightMessage::Vote(signed))
+            if matches!(signed.vote.kind, VoteKind::Precommit(_)));
+        (!is_dropped(to, message)).then_some(Duration::from_millis(800) * is_precommit.into())
+    }));
+    finalize_blocks(simulation, block_count)?;
+    Ok(deltas.take())
+}
+
+#[test]
+fn chunks_close_on_a_prevoted_parent_that_is_slow_to_become_final() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let deltas = collect_deltas(&mut simulation, BLOCK_COUNT, |_, _| false)?;
+    assert_all_chunks_timely(&simulation);
+    let early = Vec::from_iter(deltas.iter().filter(|(.., parent)| parent.is_some()));
+    assert!(early.len() >= BLOCK_COUNT as usize, "{deltas:?}");
+    assert!(early.iter().all(|&&(height, shard, _)| !deltas.contains(&(height, shard, None))));
+    Ok(())
+}
+
+#[test]
+fn chunk_on_a_prevoted_block_that_fails_is_replaced_without_a_ban() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let mut replaced_count = 0;
+    for _ in 0..4 {
+        // Only the next producers learn of the first round's prevotes, so few validators lock its block.
+        let (head, height) = (simulation.head().clone(), simulation.head().height().next());
+        let producers =
+            [0, 1].map(|shard| head.following_duties().get_chunk_producer(ShardId(shard)));
+        let deltas = collect_deltas(&mut simulation, 2, move |to, message| {
+            matches!(message, Message::AtHeight(_, HeightMessage::Certificate(certificate))
+                if (certificate.vote.height, certificate.vote.round.0) == (height, 0)
+                    && matches!(certificate.vote.kind, VoteKind::Prevote(_))
+                    && !producers.map(PeerId::from).contains(&to))
+        })?;
+        simulation.set_interceptor(None);
+        finalize_blocks(&mut simulation, 2)?;
+        let blocks = get_latest_blocks(&simulation, 4);
+        for &(delta_height, shard, parent) in &deltas {
+            if delta_height == height.next()
+                && parent.is_some_and(|hash| hash != blocks[0].head.hash())
+            {
+                assert!(deltas.contains(&(delta_height, shard, None)));
+                let chunk = list_chunks(&blocks[1..], shard)[0];
+                assert_eq!(chunk.header.get_execution_height(), delta_height);
+                replaced_count += 1;
+            }
+        }
+    }
+    assert!(replaced_count > 0);
+    assert_eq!(simulation.counters().get("node.peer_banned"), 0);
     Ok(())
 }

@@ -34,7 +34,7 @@ const SMALL_CHUNK_DIVISOR: f64 = 32.0;
 const MIN_SIZE_INDEPENDENT_RATIO: f64 = 2.0;
 
 /// All sizes are in operations. The maximum varies with the bytes of an operation.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Budget {
     /// `None` before the first chunk.
     limit: Option<f64>,

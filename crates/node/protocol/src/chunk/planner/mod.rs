@@ -27,8 +27,7 @@
 //! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
 //! - The shard is hot: What its own certificate needs to arrive 250 ms into the height.
 //!
-//! A chunk is never sent before its parent's proposal. The common lead precedes that block's finality
-//! only as far as 250 ms need.
+//! A chunk is never sent before its parent has its prevotes, nor without segments before that is final and applied.
 
 mod budget;
 pub(super) mod relative_load;
@@ -39,10 +38,10 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_kernel::Timers;
-use basalt_types::{Block, BlockBody, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
+use basalt_types::{Block, BlockBody, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 use self::{budget::Budget, relative_load::RelativeLoad};
-use super::sent_chunk::EARLY_TRANSFER_MS;
+use super::prefetcher::MIN_SEGMENT_PARTS;
 use crate::ProtocolConfig;
 use crate::context::Context;
 
@@ -74,18 +73,6 @@ const EMPTY_WITNESS_BYTES: usize = 512;
 
 /// The lead of a node that has just started.
 const BASE_LEAD_MS: u32 = 200;
-/// The longest common lead that overlaps the parent's votes. Both then take longer, so a longer one
-/// would only add latency. See `journal/early-chunks.md`.
-fn get_early_lead_ms() -> u32 {
-    static LEAD_MS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("BASALT_TRY_EARLY_LEAD").map_or(250, |text| text.parse().unwrap_or(250))
-    });
-    *LEAD_MS
-}
-/// After a certificate that missed its deadline by more, an early chunk would be late too.
-const MAX_EARLY_OVERRUN_MS: u32 = 350;
-/// After a longer height no chunk is early, so that the votes restore the block interval.
-const MAX_EARLY_INTERVAL_MS: u32 = 1100;
 /// A lead on target moves this share of the way to that one, so that all nodes converge on one value.
 const LEAD_CONVERGENCE_GAIN: f64 = 0.03;
 /// The range of times after the start of their height at which certificates should arrive.
@@ -160,12 +147,8 @@ pub(super) struct Observation {
     pub builder_ratio: f64,
     /// When most certificates had reached the proposer, according to the block.
     certificate_delay: Option<Duration>,
-    /// How long before its finality an early chunk could have followed the block.
+    /// How long before the block's finality an early chunk could have been built on it.
     pub voting_time: Duration,
-    /// How long after the deadline of its execution height the chunk's certificate arrived.
-    pub certificate_overrun: Duration,
-    /// The time from the start of the previous height to that of the block's.
-    pub previous_interval: Duration,
     /// The load latency of the shard's chunk, according to its producer.
     pub reported_latency: Option<Duration>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
@@ -238,7 +221,6 @@ fn count_applied_credits(
     (count_pending(parent) + sent.sum::<usize>()).saturating_sub(count_pending(head))
 }
 
-#[derive(Clone)]
 pub(crate) struct Planner {
     budget: Budget,
     load: RelativeLoad,
@@ -258,8 +240,6 @@ pub(crate) struct Planner {
     /// When the latest block was observed.
     observed_at: Option<Duration>,
     plan: Plan,
-    /// The plan after the latest proposal of the current height, if that has the shard's chunk.
-    early_plan: Option<Plan>,
 }
 
 impl Planner {
@@ -274,7 +254,6 @@ impl Planner {
             common_lead_time: None,
             latency: Duration::ZERO,
             observed_at: None,
-            early_plan: None,
             plan: Plan {
                 byte_budget: config.max_chunk_bytes,
                 repair_delay: Duration::from_millis(MIN_REPAIR_DELAY_MS.into()),
@@ -285,21 +264,6 @@ impl Planner {
 
     pub fn plan(&self) -> Plan {
         self.plan
-    }
-
-    /// Returns the height of the shard's next chunk to close, and when that probably happens.
-    pub fn predict_next_close(&self, context: &Context) -> (Height, Duration) {
-        let (chain, interval) = (&context.chain, context.timers.scale_ms(1000));
-        let close_time = chain.height_start.saturating_sub(self.plan.lead_time);
-        let early_time = self
-            .early_plan
-            .map(|plan| (chain.height_start + interval).saturating_sub(plan.lead_time));
-        match (context.timers.now(), early_time) {
-            (now, Some(time)) if now >= time => (chain.height().saturating_add(2), time + interval),
-            (_, Some(time)) => (chain.height().next(), time),
-            (now, None) if now >= close_time => (chain.height().next(), close_time + interval),
-            (_, None) => (chain.height(), close_time),
-        }
     }
 
     /// Learns the size of an operation from a chunk that this node has built.
@@ -322,35 +286,15 @@ impl Planner {
     }
 
     /// Plans the chunk that follows the head's block.
-    pub(super) fn observe_block(&mut self, context: &Context, mut observation: Observation) {
+    pub(super) fn observe_block(&mut self, context: &Context, observation: Observation) {
         let (timers, chain) = (&context.timers, &context.chain);
-        if self.early_plan.take().is_none() {
-            observation.voting_time = Duration::ZERO;
-        }
-        let idle_time = chain.height_start.saturating_sub(timers.now());
+        let is_prefetched = self.plan.expected_bytes >= MIN_SEGMENT_PARTS * chain.config.part_bytes;
+        let early_time = if is_prefetched { observation.voting_time } else { Duration::ZERO };
+        let idle_time = (chain.height_start + early_time).saturating_sub(timers.now());
         self.update_plan(timers, &chain.config, observation, idle_time);
     }
 
-    /// Plans the chunk that follows a proposal, as if that became final when the next height starts.
-    pub(super) fn observe_proposal(&mut self, context: &Context, observation: Observation) {
-        let timers = &context.timers;
-        let is_useful = observation.operation_count.is_some()
-            && get_early_lead_ms() > 0
-            && observation.certificate_overrun <= timers.scale_ms(MAX_EARLY_OVERRUN_MS)
-            && observation.previous_interval <= timers.scale_ms(MAX_EARLY_INTERVAL_MS);
-        self.early_plan = is_useful.then(|| {
-            let mut planner = self.clone();
-            planner.update_plan(timers, &context.chain.config, observation, Duration::ZERO);
-            planner.plan
-        });
-    }
-
-    /// Returns the plan of the next height's chunk, if that may close on a proposal.
-    pub fn find_early_plan(&self) -> Option<Plan> {
-        self.early_plan
-    }
-
-    /// The parent is final `idle_time` before the next height.
+    /// A chunk can be built at most `idle_time` before the next height.
     fn update_plan(
         &mut self,
         timers: &Timers,
@@ -361,13 +305,11 @@ impl Planner {
         self.load.record_block(&observation);
         self.latency = observation.reported_latency.unwrap_or(self.latency);
         let max_lead_time = timers.scale_ms(config.max_lead_ms.into());
-        let lead_time = self.update_lead_time(timers, observation, [max_lead_time, idle_time]);
+        let lead_time = self.update_lead_time(timers, observation, max_lead_time).min(idle_time);
         let operation_bytes = self.update_operation_bytes(observation);
         let max_size =
             config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES) as f64 / operation_bytes;
-        // The load latency leaves out any further wait for the parent.
-        let measured_lead_time = lead_time.min(idle_time + timers.scale_ms(EARLY_TRANSFER_MS));
-        self.update_budget(timers, observation, measured_lead_time, max_size);
+        self.update_budget(timers, observation, lead_time, max_size);
         let previous_time = self.observed_at.replace(timers.now());
         if previous_time.is_some_and(|time| timers.now() > time + timers.scale_ms(MIN_HALT_MS)) {
             self.budget.record_halt(max_size);
@@ -460,7 +402,7 @@ impl Planner {
         &mut self,
         timers: &Timers,
         observation: Observation,
-        [max_lead_time, idle_time]: [Duration; 2],
+        max_lead_time: Duration,
     ) -> Duration {
         let base = timers.scale_ms(BASE_LEAD_MS);
         let [earliest, latest] = LEAD_TARGETS_MS.map(|time_ms| timers.scale_ms(time_ms));
@@ -473,14 +415,12 @@ impl Planner {
             }
         };
         let common = *self.common_lead_time.insert(common.min(max_lead_time));
-        let common = common.min(idle_time.max(timers.scale_ms(get_early_lead_ms())));
-        let lead_time = if observation.age_blocks > 0 {
+        if observation.age_blocks > 0 {
             max_lead_time
         } else if self.load.is_hot() {
             self.latency.saturating_sub(latest).clamp(common, max_lead_time)
         } else {
             common
-        };
-        lead_time.min(idle_time + observation.voting_time)
+        }
     }
 }
