@@ -76,8 +76,8 @@ pub struct DeltaHeader {
     pub segments_hash: Hash,
     /// Size of the whole witness.
     pub witness_bytes: u32,
-    /// For an *early* delta, the proposal that its chunk follows. Members ignore the delta if another
-    /// block becomes final, and the producer then sends an ordinary one.
+    /// For an *early* delta, which only release 0.5.0 sends, the proposal that its chunk follows. Members
+    /// ignore the delta if another block becomes final, and the producer then sends an ordinary one.
     pub proposed_parent: Option<Hash>,
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::{BuildError, VerifiedSegment};
-use basalt_types::{Block, Feature, Hash, ShardId, ValidatorId};
+use basalt_types::{Block, Feature, ShardId, ValidatorId};
 use basalt_witness::{ChunkHeight, Dissemination, Payload};
 
 use super::aggregator::Aggregator;
@@ -20,11 +20,8 @@ use crate::{Event, HeightMessage, HeightStep, WitnessPart};
 /// The result of a job for one chunk.
 #[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
 pub(crate) enum ChunkJobResult {
-    /// `result` is `None` if the state is not that of the parent.
-    ChunkBuilt {
-        parent_hash: Hash,
-        result: Option<Result<Box<PreparedChunk>, BuildError>>,
-    },
+    /// `None` if the state is not that of the parent.
+    ChunkBuilt(Option<Result<Box<PreparedChunk>, BuildError>>),
     GrowthEncoded(Vec<Arc<WitnessPart>>),
     SegmentBuilt(Box<BuiltSegment>),
     SegmentVerified {
@@ -45,7 +42,7 @@ pub(crate) enum ChunkJobResult {
 /// Each map has entries only for the shards that `height` has open.
 pub(super) struct ChunkPipeline {
     pub height: ChunkHeight,
-    /// Each producer has an aggregator once the parent is final.
+    /// Each producer has an aggregator.
     pub producers: BTreeMap<ShardId, Producer>,
     aggregators: BTreeMap<ShardId, Aggregator>,
     pub prefetchers: BTreeMap<ShardId, Prefetcher>,
@@ -68,7 +65,7 @@ impl ChunkPipeline {
         }
     }
 
-    /// Returns the pipeline for the segments and early chunks of the height after this one, which must be the current
+    /// Returns the pipeline for the segments of the height after this one, which must be the current
     /// one. There is none if that height may have other rules or validators.
     pub fn predict_next(&self, context: &Context) -> Option<Self> {
         let (duties, next) = (self.height.duties(), self.height.parent.following_duties());
@@ -95,7 +92,6 @@ impl ChunkPipeline {
         let mut pipeline = match predicted {
             Some(mut pipeline) if Arc::ptr_eq(pipeline.height.duties(), height.duties()) => {
                 pipeline.height.set_parent(height);
-                pipeline.remove_stale_producers();
                 pipeline
             }
             _ => Self::from_height(height),
@@ -115,22 +111,9 @@ impl ChunkPipeline {
         pipeline
     }
 
-    /// Validates the early chunks of other producers. The parent has just become final.
+    /// Validates the early deltas of release 0.5.0. The parent has just become final.
     pub fn start_early_validations(&mut self, context: &mut Context) {
         self.witnesses.observe_parent(context, &self.height);
-    }
-
-    /// Discards the early chunks whose proposal has not become the parent.
-    fn remove_stale_producers(&mut self) {
-        let parent_hash = self.height.parent.hash();
-        for (shard, stale) in self.producers.extract_if(.., |_, one| one.parent_hash != parent_hash)
-        {
-            if let (Stage::Prepared(prepared), Some(prefetcher)) =
-                (stale.stage, self.prefetchers.get_mut(&shard))
-            {
-                prefetcher.skip_relays(prepared.setup.encoder.next_relay_index);
-            }
-        }
     }
 
     /// Returns the earliest start of a running validation whose shard has a timely chunk in `block`.
@@ -140,8 +123,7 @@ impl ChunkPipeline {
     }
 
     pub fn add_producer(&mut self, context: &Context, shard: ShardId) {
-        let producer = Producer::new(&context.timers, shard, self.height.parent.hash());
-        self.producers.entry(shard).or_insert(producer);
+        self.producers.insert(shard, Producer::new(&context.timers, shard));
         self.aggregators.insert(shard, Aggregator::new(shard, context.chain.identity().id));
     }
 
@@ -221,11 +203,8 @@ impl ChunkPipeline {
     ) -> Option<ValidatedChunk> {
         let height = &self.height;
         match result {
-            ChunkJobResult::ChunkBuilt { parent_hash, result } => {
-                let producer = self.producers.get_mut(&shard);
-                producer
-                    .filter(|one| one.parent_hash == parent_hash)?
-                    .finish_build(&context.timers, result)
+            ChunkJobResult::ChunkBuilt(result) => {
+                self.producers.get_mut(&shard)?.finish_build(&context.timers, result)
             }
             ChunkJobResult::GrowthEncoded(parts) => {
                 if let Stage::Sent(sent) = &mut self.producers.get_mut(&shard)?.stage {

@@ -1,21 +1,17 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_chain::ChainHead;
 use basalt_types::{Block, ChunkHeader, Height, ShardId, ValidatorId};
 
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::Observation;
+use super::progress::{Decision, Progress};
 use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
-use super::{
-    producer::Producer,
-    progress::{Decision, Progress},
-};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
 
@@ -33,38 +29,17 @@ pub(crate) struct ProposalState {
 #[derive(Clone)]
 pub(crate) struct Proposal {
     pub block: Arc<Block>,
-    /// The state after it.
-    pub head: Arc<ChainHead>,
     pub received_at: Duration,
-    /// Whether it has the prevote certificate of the current round.
-    pub is_prevoted: bool,
-}
-
-impl Proposal {
-    /// Returns whether it has its prevotes, and most shards had a certificate by the middle of its
-    /// window. An earlier chunk would compete with the block's verification. Where most certificates are
-    /// slow, members need the idle time before finality, and early chunks would only slow the votes.
-    pub(super) fn permits_early_chunks(&self) -> bool {
-        let (spec, chunks) = (self.head.spec(), self.block.body.chunks.iter());
-        let fast_chunks = chunks.filter(|chunk| {
-            chunk.header.delay_blocks == 0
-                && 2 * u32::from(chunk.certified_after_ms)
-                    <= spec.parameters().endorsement_timeout_ms
-        });
-        self.is_prevoted && 2 * fast_chunks.count() >= spec.shard_count().into()
-    }
 }
 
 pub(crate) struct ChunkPipelines {
     current: ChunkPipeline,
-    /// It has only segments and early chunks.
+    /// It has only segments, and the early deltas of release 0.5.0.
     next: Option<ChunkPipeline>,
     /// Those of earlier heights, oldest first.
     late: Vec<ChunkPipeline>,
     /// The latest one of the current height.
     proposal: Option<Proposal>,
-    /// Since when it has permitted early chunks.
-    early_since: Option<Duration>,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -77,7 +52,6 @@ impl ChunkPipelines {
             current,
             late: Vec::new(),
             proposal: None,
-            early_since: None,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -169,8 +143,7 @@ impl ChunkPipelines {
             .for_each(|pipeline| pipeline.poll_producers(context, sources, proposal));
     }
 
-    /// Sends the segments of this node's next chunk of `shard`, if it will probably be built, and closes
-    /// it early.
+    /// Sends the segments of this node's next chunk of `shard`, if it will probably be built.
     fn poll_prefetchers(
         &mut self,
         context: &mut Context,
@@ -181,7 +154,7 @@ impl ChunkPipelines {
         let is_predictable = (source.find_prepared_header()).is_some_and(|one| {
             self.expects_chunk(one) || is_early && one.height == self.current.height.height()
         });
-        let Self { current, next, late, proposal, .. } = self;
+        let Self { current, next, late, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
@@ -190,18 +163,6 @@ impl ChunkPipelines {
         if let Some(next) = next.as_mut().filter(|_| is_predictable)
             && let Some(prefetcher) = next.prefetchers.get_mut(&shard)
         {
-            if let Some(proposal) = proposal
-                && let Entry::Vacant(entry) = next.producers.entry(shard)
-                && let Some(producer) = Producer::start_early(
-                    context,
-                    (&next.height, proposal),
-                    source,
-                    shard,
-                    prefetcher,
-                )
-            {
-                entry.insert(producer);
-            }
             prefetcher.poll(context, &next.height, source);
         }
     }
@@ -235,9 +196,6 @@ impl ChunkPipelines {
             }
         }
         self.proposal = Some(proposal.clone());
-        self.early_since = proposal
-            .permits_early_chunks()
-            .then(|| self.early_since.unwrap_or(context.timers.now()));
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -258,13 +216,9 @@ impl ChunkPipelines {
         block: &Block,
     ) {
         self.proposal = None;
-        let may_prefetch = self.next.is_some() && context.chain.config.prefetch;
-        let early_since = self.early_since.take().filter(|_| may_prefetch);
-        let voting_time = early_since.map_or(Duration::ZERO, |time| context.timers.now() - time);
         for (&shard, source) in sources.iter_mut() {
             let heads = [&*self.current.height.parent, &context.chain.head];
             let mut observation = Observation::new(heads, shard, block);
-            observation.voting_time = voting_time;
             observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
                 let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
                 pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())

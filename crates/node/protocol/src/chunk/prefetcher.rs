@@ -72,16 +72,12 @@ impl SentSegments {
     }
 
     /// Returns the format and the bytes of the delta of `witness`. There must be a segment.
-    pub fn encode_delta(
-        &self,
-        witness: &[u8],
-        proposed_parent: Option<Hash>,
-    ) -> (PayloadFormat, Bytes) {
+    pub fn encode_delta(&self, witness: &[u8]) -> (PayloadFormat, Bytes) {
         let header = DeltaHeader {
             segment_count: self.segments.len() as u8,
             segments_hash: hash_segment_roots(self.segments.iter().map(|&(root, _)| root)),
             witness_bytes: witness.len() as u32,
-            proposed_parent,
+            proposed_parent: None,
         };
         let sources = Vec::from_iter(self.segments.iter().map(|(_, bytes)| &bytes[..]));
         (PayloadFormat::Delta(header), encode_delta(witness, &sources).into())
@@ -102,8 +98,6 @@ pub(super) struct Prefetcher {
     shard: ShardId,
     /// Whether a job is running, or a limit has ended the segments.
     is_blocked: bool,
-    /// Whether the budget or the relay allowance has left out any pending work.
-    is_limited: bool,
     /// When the latest job started, unless the next one is due at once.
     started_at: Option<Duration>,
     is_closed: bool,
@@ -113,25 +107,7 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub fn new(shard: ShardId) -> Self {
         let sent = SentSegments::default();
-        Self {
-            shard,
-            is_blocked: false,
-            is_limited: false,
-            started_at: None,
-            is_closed: false,
-            sent,
-        }
-    }
-
-    /// Returns whether the chunk may close before its parent is final. One that needs more space waits
-    /// for that block's budget and allowance.
-    pub fn permits_early_chunk(&self) -> bool {
-        !self.sent.segments.is_empty() && !self.is_limited
-    }
-
-    /// Leaves the relays before `relay_index` to an early delta.
-    pub fn skip_relays(&mut self, relay_index: u16) {
-        self.sent.next_relay_index = relay_index;
+        Self { shard, is_blocked: false, started_at: None, is_closed: false, sent }
     }
 
     /// Sends no further segment, and returns the earlier ones.
@@ -176,7 +152,6 @@ impl Prefetcher {
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
         let mut input =
             source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
-        self.is_limited = input.is_full;
         if plan.is_congested {
             if input.is_full || source.has_copy_backlog() {
                 return;
@@ -218,7 +193,6 @@ impl Prefetcher {
         encoder.next_relay_index = self.sent.next_relay_index;
         let mut audience = encoder.build_audience(height, recipients);
         let Some(allowance) = audience.allowance.limit_to_segment(encoder.next_relay_index) else {
-            self.is_limited = true;
             return;
         };
         audience.allowance = allowance;

@@ -2,10 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_chain::ChainHead;
 use basalt_kernel::HeightJob;
 use basalt_runtime::{BuiltChunk, ParentState, VerifiedBatch, build_next_chunk};
-use basalt_types::{Hash, ShardId};
+use basalt_types::ShardId;
 use basalt_witness::{ChunkHeight, Recipients};
 use bytes::Bytes;
 
@@ -14,7 +13,7 @@ use super::prefetcher::{CLOSING_DIVISOR, SentSegments};
 use super::recipients::choose_recipients;
 use super::{BuildInput, ChunkJobResult, ChunkSource};
 use crate::context::{Context, height_context::MAX_DISPLACEMENT_RUN_BLOCKS};
-use crate::{Lane, Manifest, PayloadFormat, WitnessPart};
+use crate::{Manifest, PayloadFormat, WitnessPart};
 
 /// After a gap that displacements do not explain, one chunk in this many has no transactions, because the
 /// committees may refuse them although the producer does not. The parent's hash selects it, since a fixed
@@ -27,10 +26,6 @@ pub(super) struct ChunkSetup {
     pub encoder: PayloadEncoder,
     /// When the first segment was sent, if there is any.
     pub prefetched_at: Option<Duration>,
-    /// The parent of an early chunk.
-    proposed_parent: Option<Hash>,
-    /// When its delta was sent.
-    pub early_sent_at: Option<Duration>,
 }
 
 /// A chunk with what its producer has yet to send.
@@ -87,8 +82,7 @@ impl ChunkSetup {
         [prefetched, others]: [Option<Audience>; 2],
     ) -> Box<PreparedChunk> {
         let witness = Bytes::from(std::mem::take(&mut built.witness));
-        let delta = prefetched
-            .map(|audience| (audience, segments.encode_delta(&witness, self.proposed_parent)));
+        let delta = prefetched.map(|audience| (audience, segments.encode_delta(&witness)));
         let whole = others.map(|audience| (audience, (PayloadFormat::Witness, witness.clone())));
         let payloads = delta.into_iter().chain(whole).map(|(audience, (format, bytes))| {
             let manifest = self.encoder.build_manifest(&audience, format, bytes.len());
@@ -99,11 +93,10 @@ impl ChunkSetup {
     }
 }
 
-/// Starts the job that applies the inbox and the transactions of `shard`. `parent` is that of
-/// `height`, or a proposal for it.
+/// Starts the job that applies the inbox and the transactions of `shard`.
 pub(super) fn start_build(
     context: &mut Context,
-    (height, parent): (&ChunkHeight, &ChainHead),
+    height: &ChunkHeight,
     source: &mut impl ChunkSource,
     shard: ShardId,
     budget_divisor: usize,
@@ -123,33 +116,25 @@ pub(super) fn start_build(
     let max_bytes = plan
         .max_closing_bytes
         .map_or(max_bytes, |bytes| max_bytes.min(segments.count_bytes() + bytes));
-    let (parent_hash, is_early) = (parent.hash(), !height.is_parent_final());
-    let BuildInput { view, update, batches, candidates, min_budget } =
-        source.select_input(plan.byte_budget.min(max_bytes), &segments.builder, is_early);
+    let BuildInput { view, batches, candidates, min_budget } =
+        source.select_input(plan.byte_budget.min(max_bytes), &segments.builder);
     // A smaller chunk would waste bytes that the members already have.
     let min_budget = min_budget.max(segments.count_bytes());
     let byte_budget =
         plan.byte_budget.max(min_budget + min_budget / CLOSING_DIVISOR).min(max_bytes);
+    let parent = &height.parent;
     let last_chunk_height = parent.ledger().shards()[shard.as_index()].last_chunk.height;
     let gap_blocks = height.height().count_blocks_since(last_chunk_height);
     let is_empty = context.refuses_transactions()
         || gap_blocks > MAX_DISPLACEMENT_RUN_BLOCKS as u64 + 2
-            && parent_hash.0[0].is_multiple_of(EMPTY_CHUNK_DIVISOR);
-    let setup = ChunkSetup {
-        recipients,
-        encoder,
-        prefetched_at: segments.started_at,
-        proposed_parent: is_early.then_some(parent_hash),
-        early_sent_at: None,
-    };
+            && parent.hash().0[0].is_multiple_of(EMPTY_CHUNK_DIVISOR);
+    let setup = ChunkSetup { recipients, encoder, prefetched_at: segments.started_at };
     let audiences = setup.split_recipients(height, &segments);
     let (parent, has_hints) = (parent.get_chunk_context(), context.chain.config.signature_hints);
-    let lane = if is_early { Lane::ShardExecution } else { Lane::Urgent };
-    let job = HeightJob { lane, ..HeightJob::new_urgent("build_chunk") };
+    let job = HeightJob::new_urgent("build_chunk");
     context.spawn_chunk_job(height, shard, job, move || {
         let result = view.read().as_ref().and_then(|view| {
-            let update = update.lock();
-            let state = ParentState::new(&view.state, update.as_ref());
+            let state = ParentState::new(&view.state, None);
             // The state has moved on if a block has included another chunk.
             state.has_summary(&parent.ledger.shards()[shard.as_index()]).then(|| {
                 let candidates = (!is_empty).then_some(&candidates[..]);
@@ -165,6 +150,6 @@ pub(super) fn start_build(
         });
         let prepare_chunk = |built| setup.prepare_chunk(built, batches, &segments, audiences);
         let result = result.map(|result| result.map(prepare_chunk));
-        Some(ChunkJobResult::ChunkBuilt { parent_hash, result })
+        Some(ChunkJobResult::ChunkBuilt(result))
     });
 }

@@ -1,22 +1,17 @@
 //! One turn as a chunk producer: building the chunk at the start of its height, and sending it.
-//!
-//! A prefetched chunk whose send time precedes the finality of its parent is *early*: it is built on
-//! the parent's prevoted proposal, and its delta travels with the precommits. A block that waits for its
-//! deadline then costs the next chunks less lead. Everything else, and each member, waits for finality.
-//! A proposal that fails wastes one delta, because each height has at most one early chunk.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use basalt_kernel::Timers;
 use basalt_runtime::BuildError;
-use basalt_types::{Hash, IncludedChunk, ShardId};
+use basalt_types::{IncludedChunk, ShardId};
 use basalt_witness::{ChunkHeight, Dissemination};
 
 use super::certificate_sender::CertificateSender;
 use super::planner::COMPETING_BUDGET_DIVISOR;
 use super::prefetcher::Prefetcher;
 use super::preparation::{PreparedChunk, start_build};
-use super::{ChunkSource, Proposal, progress::Decision, sent_chunk::SentChunk};
+use super::{ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
 use crate::context::Context;
 
@@ -37,8 +32,6 @@ pub(super) enum Stage {
 /// This validator's turn as the chunk producer of one shard, or as its backup.
 pub(super) struct Producer {
     shard: ShardId,
-    /// The block or proposal that the chunk follows.
-    pub parent_hash: Hash,
     pub stage: Stage,
     /// Why no chunk has been built so far.
     pub omission_cause: Option<OmissionCause>,
@@ -47,44 +40,13 @@ pub(super) struct Producer {
 }
 
 impl Producer {
-    pub fn new(timers: &Timers, shard: ShardId, parent_hash: Hash) -> Self {
+    pub fn new(timers: &Timers, shard: ShardId) -> Self {
         Self {
             shard,
-            parent_hash,
             stage: Stage::Pending(timers.now()),
             omission_cause: Some(OmissionCause::ProducerRecovering),
             build_error: None,
         }
-    }
-
-    /// Starts an early chunk of `height` on `proposal`, if that is due and possible. The proposal must
-    /// have the chunk of [`ChunkSource::find_prepared_header`].
-    pub fn start_early(
-        context: &mut Context,
-        (height, proposal): (&ChunkHeight, &Proposal),
-        source: &mut impl ChunkSource,
-        shard: ShardId,
-        prefetcher: &mut Prefetcher,
-    ) -> Option<Self> {
-        let (plan, parent) = (source.planner().plan(), &proposal.head);
-        let earliest_start = height.start.saturating_sub(plan.lead_time + plan.build_time);
-        let is_due = prefetcher.permits_early_chunk()
-            && proposal.permits_early_chunks()
-            && context.timers.poll_deadline(earliest_start).is_ready()
-            && Arc::ptr_eq(parent.duties(), height.duties())
-            && parent.state().check_replication(&context.chain.spec, shard).is_ok()
-            && source.is_current(&context.chain)
-            && source.has_all_batches()
-            && source.poll_early_candidates(&mut context.timers).is_ready();
-        is_due.then(|| {
-            start_build(context, (height, parent), source, shard, 1, prefetcher.close());
-            let omission_cause = Some(OmissionCause::ProducerBehind);
-            Self {
-                stage: Stage::Idle,
-                omission_cause,
-                ..Self::new(&context.timers, shard, parent.hash())
-            }
-        })
     }
 
     /// Builds the chunk when that is due, unless `poll_earlier_chunks` decides otherwise. `height`
@@ -137,14 +99,7 @@ impl Producer {
             {
                 self.stage = Stage::Idle;
                 let segments = prefetcher.map(Prefetcher::close).unwrap_or_default();
-                start_build(
-                    context,
-                    (height, &height.parent),
-                    source,
-                    self.shard,
-                    budget_divisor,
-                    segments,
-                );
+                start_build(context, height, source, self.shard, budget_divisor, segments);
             }
         }
     }
@@ -175,8 +130,7 @@ impl Producer {
         }
     }
 
-    /// Sends the witness and announces the chunk, once its send time has come. Before the parent is
-    /// final, it sends only the delta.
+    /// Sends the witness and announces the chunk, once its send time has come.
     pub fn poll_prepared(
         &mut self,
         context: &mut Context,
@@ -187,20 +141,13 @@ impl Producer {
         let Stage::Prepared(prepared) = &mut self.stage else { return };
         let PreparedChunk { setup, payloads, .. } = &mut **prepared;
         let send_time = height.start.saturating_sub(setup.encoder.plan.lead_time);
-        if setup.early_sent_at.is_none() && context.timers.poll_deadline(send_time).is_pending() {
+        if context.timers.poll_deadline(send_time).is_pending() {
             return;
         }
-        let due_payloads = payloads.extract_if(.., |(_, parts)| {
-            height.is_parent_final() || parts[0].manifest.get_payload_id().may_precede_parent()
-        });
-        for (recipients, parts) in due_payloads {
+        for (recipients, parts) in std::mem::take(payloads) {
             context.run_dissemination(height, |environment| {
                 dissemination.send_payload(environment, height, parts, &recipients)
             });
-        }
-        if !height.is_parent_final() {
-            setup.early_sent_at.get_or_insert(context.timers.now());
-            return;
         }
         let Stage::Prepared(prepared) = std::mem::replace(&mut self.stage, Stage::Idle) else {
             return;

@@ -25,9 +25,6 @@ const BODY_DELAY_MS: u32 = 450;
 /// producer would otherwise have the block first, and build.
 const NOTICE_MARGIN_MS: u32 = 80;
 
-/// An early delta is in transit for about this long. Any further time is a wait for its parent.
-const EARLY_TRANSFER_MS: u32 = 200;
-
 /// The most that the shard's replicas have been sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reported {
@@ -99,10 +96,7 @@ impl SentChunk {
             witness_bytes,
             transaction_count,
         });
-        let now = context.timers.now();
-        let sent_at = setup.early_sent_at.map_or(now, |time| {
-            time.max(now.saturating_sub(context.timers.scale_ms(EARLY_TRANSFER_MS)))
-        });
+        let sent_at = context.timers.now();
         Self {
             shard,
             growth: Growth::new(&setup.recipients, setup.prefetched_at, sent_at),

@@ -14,8 +14,6 @@ use crate::context::{Context, height_context::HeightContext};
 /// The material of one chunk.
 pub(crate) struct BuildInput {
     pub view: SharedShardView,
-    /// For an early chunk, the same as [`PrefetchInput::update`].
-    pub update: Arc<Mutex<Option<StateUpdate>>>,
     /// The available batches of the inbox.
     pub batches: Vec<Arc<VerifiedBatch>>,
     /// The prefetched ones first.
@@ -55,17 +53,8 @@ pub(crate) trait ChunkSource {
     /// Starts to collect the batches of `proposal`.
     fn observe_proposal(&mut self, chain: &HeightContext, proposal: &Proposal);
 
-    /// Returns whether the whole inbox after that proposal is available.
-    fn has_all_batches(&self) -> bool;
-
-    /// Returns the material for a witness of about `byte_budget`, which follows `segments`. With
-    /// `is_early`, it also follows that proposal and the chunk of [`Self::find_prepared_header`].
-    fn select_input(
-        &self,
-        byte_budget: usize,
-        segments: &SegmentBuilder,
-        is_early: bool,
-    ) -> BuildInput;
+    /// Returns the material for a witness of about `byte_budget`, which follows `segments`.
+    fn select_input(&self, byte_budget: usize, segments: &SegmentBuilder) -> BuildInput;
 
     /// Awaits the verification of the forwarded transactions that the previous chunk has left.
     fn poll_early_candidates(&mut self, timers: &mut Timers) -> Poll<()>;

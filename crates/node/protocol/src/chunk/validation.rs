@@ -21,7 +21,7 @@ struct PendingChunk {
     /// Each with its `parts_root`.
     segments: BTreeMap<u8, (Hash, Segment)>,
     delta: Option<Payload>,
-    /// A delta on a proposal, until the parent block is final.
+    /// A delta of release 0.5.0 on a proposal, until the parent block is final.
     early_delta: Option<Payload>,
     /// The jobs for the segments expire when this is dropped.
     job_token: Arc<()>,

@@ -217,13 +217,9 @@ impl Consensus {
     /// Returns the block on which the next chunks are prepared.
     pub fn find_latest_proposal(&self) -> Option<crate::chunk::Proposal> {
         let candidate = self.candidates.find_latest()?;
-        let prevotes = self.prevote_certificates.get(&self.round());
         Some(crate::chunk::Proposal {
             block: candidate.block.clone(),
-            head: candidate.head.clone(),
             received_at: candidate.received_at,
-            is_prevoted: prevotes.and_then(|one| one.vote.kind.get_block_hash())
-                == Some(candidate.head.hash()),
         })
     }
 

@@ -32,33 +32,21 @@ impl ChunkSource for Replica {
         self.receipts.observe_proposal(chain, &proposal.block, proposal.received_at);
     }
 
-    fn has_all_batches(&self) -> bool {
-        self.receipts.has_all_batches()
-    }
-
-    fn select_input(
-        &self,
-        byte_budget: usize,
-        segments: &SegmentBuilder,
-        is_early: bool,
-    ) -> BuildInput {
-        let (Ingress { mempool, turn, .. }, parent) =
-            (&self.ingress, self.find_prepared_header().filter(|_| is_early));
+    fn select_input(&self, byte_budget: usize, segments: &SegmentBuilder) -> BuildInput {
+        let mempool = &self.ingress.mempool;
         let Candidates { transactions, prefetched_bytes, .. } = mempool.query_candidates(&Query {
             byte_budget,
             is_prefetched: &|hash| segments.has_transaction(hash),
-            is_executed: &|transaction| is_early && turn.is_in_parent(transaction),
+            is_executed: &|_| false,
             is_segment: false,
         });
-        let batches = self.receipts.list_batches(parent);
+        let batches = self.receipts.list_batches(None);
         let credit_count: usize = batches.iter().map(|one| one.batch().credits.len()).sum();
         // Credits go first, and the transactions need that much more than their reserve.
         let min_budget = (prefetched_bytes + credit_count * mempool.estimate_credit_bytes())
             .min(prefetched_bytes * TRANSACTION_RESERVE_DIVISOR);
-        let update = parent.map(|_| self.follower.prepared_update.clone()).unwrap_or_default();
         BuildInput {
             view: self.follower.view.clone(),
-            update,
             batches,
             candidates: transactions,
             min_budget,

@@ -82,12 +82,6 @@ impl ReceiptPool {
         !self.proposed.is_empty()
     }
 
-    /// Returns whether every batch of the inbox and of the latest proposal is available.
-    pub(super) fn has_all_batches(&self) -> bool {
-        self.inbox.keys().all(|id| self.verified.contains_key(id))
-            && self.proposed.values().all(|(_, batch)| batch.is_some())
-    }
-
     /// Returns the unverified batches that their producers have sent for the current height, without
     /// those above twice the median size. A forged one then costs about as much as a real one. A proposal
     /// replaces them.

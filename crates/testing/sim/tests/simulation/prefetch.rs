@@ -1,13 +1,16 @@
 //! Segments that precede a chunk, and members or producers that lack or falsify them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat, ProtocolConfig};
-use basalt_sim::{Attack, BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation};
-use basalt_types::{Hash, Height, PeerId, ShardId, VoteKind};
+use basalt_sim::{
+    Attack, BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation, derive_network_key,
+};
+use basalt_types::{Hash, HashDomain, PeerId, ShardId, ValidatorId};
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -244,72 +247,33 @@ fn chunk_after_a_late_one_has_segments_before_its_parent_is_final() -> TestResul
     Ok(())
 }
 
-/// The height, the shard and the `proposed_parent` of each delta.
-type Deltas = BTreeSet<(Height, ShardId, Option<Hash>)>;
-
-/// Finalizes `block_count` blocks with slow precommits, and without the messages that `is_dropped` selects.
-fn collect_deltas(
-    simulation: &mut Simulation,
-    block_count: u32,
-    is_dropped: impl Fn(PeerId, &Message) -> bool + 'static,
-) -> Result<Deltas, Violation> {
-    let deltas = Rc::new(RefCell::new(Deltas::new()));
-    let shared = deltas.clone();
-    simulation.set_interceptor(build_filter(move |_, to, message| {
-        if let Some(Manifest { height, shard, format: PayloadFormat::Delta(header), .. }) =
-            find_manifest(message)
-        {
-            shared.borrow_mut().insert((height, shard, header.proposed_parent));
-        }
-        let is_precommit = matches!(message, Message::AtHeight(_, HeightMessage::Vote(signed))
-            if matches!(signed.vote.kind, VoteKind::Precommit(_)));
-        (!is_dropped(to, message)).then_some(Duration::from_millis(800) * is_precommit.into())
-    }));
-    finalize_blocks(simulation, block_count)?;
-    Ok(deltas.take())
-}
-
+/// Release 0.5.0 names the parent in a delta that it has built on a proposal.
 #[test]
-fn chunks_close_on_a_prevoted_parent_that_is_slow_to_become_final() -> TestResult {
-    let mut simulation = start_network(20, true)?;
-    let deltas = collect_deltas(&mut simulation, BLOCK_COUNT, |_, _| false)?;
-    assert_all_chunks_timely(&simulation);
-    let early = Vec::from_iter(deltas.iter().filter(|(.., parent)| parent.is_some()));
-    assert!(early.len() >= BLOCK_COUNT as usize, "{deltas:?}");
-    assert!(early.iter().all(|&&(height, shard, _)| !deltas.contains(&(height, shard, None))));
-    Ok(())
-}
-
-#[test]
-fn chunk_on_a_prevoted_block_that_fails_is_replaced_without_a_ban() -> TestResult {
-    let mut simulation = start_network(20, true)?;
-    let mut replaced_count = 0;
-    for _ in 0..4 {
-        // Only the next producers learn of the first round's prevotes, so few validators lock its block.
-        let (head, height) = (simulation.head().clone(), simulation.head().height().next());
-        let producers =
-            [0, 1].map(|shard| head.following_duties().get_chunk_producer(ShardId(shard)));
-        let deltas = collect_deltas(&mut simulation, 2, move |to, message| {
-            matches!(message, Message::AtHeight(_, HeightMessage::Certificate(certificate))
-                if (certificate.vote.height, certificate.vote.round.0) == (height, 0)
-                    && matches!(certificate.vote.kind, VoteKind::Prevote(_))
-                    && !producers.map(PeerId::from).contains(&to))
-        })?;
-        simulation.set_interceptor(None);
-        finalize_blocks(&mut simulation, 2)?;
-        let blocks = get_latest_blocks(&simulation, 4);
-        for &(delta_height, shard, parent) in &deltas {
-            if delta_height == height.next()
-                && parent.is_some_and(|hash| hash != blocks[0].head.hash())
+fn members_accept_an_early_delta_only_on_the_final_parent() -> TestResult {
+    for is_final_parent in [true, false] {
+        let mut simulation =
+            start_configured_network(20, |config| config.max_direct_bytes = usize::MAX)?;
+        let head = simulation.head().clone();
+        let parent_hash = if is_final_parent { head.hash() } else { Hash::default() };
+        let rewritten_count = Rc::new(Cell::new(0));
+        let shared_count = rewritten_count.clone();
+        simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+            let mut message = message.clone();
+            if let Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) = &mut message
+                && let part = Arc::make_mut(part)
+                && let PayloadFormat::Delta(header) = &mut part.manifest.format
             {
-                assert!(deltas.contains(&(delta_height, shard, None)));
-                let chunk = list_chunks(&blocks[1..], shard)[0];
-                assert_eq!(chunk.header.get_execution_height(), delta_height);
-                replaced_count += 1;
+                header.proposed_parent = Some(parent_hash);
+                let signed = (head.spec().signing_domain(), &part.manifest, &part.parts_root);
+                let digest = Hash::from_value(HashDomain::WitnessManifest, &signed);
+                part.signature = derive_network_key(ValidatorId(from.0)).sign(&digest);
+                shared_count.set(shared_count.get() + 1);
             }
-        }
+            vec![(Duration::ZERO, message)]
+        })));
+        let timely_count = count_timely_chunks(finalize_blocks(&mut simulation, 1)?);
+        assert!(rewritten_count.get() > 0);
+        assert_eq!(timely_count == usize::from(SHARD_COUNT), is_final_parent);
     }
-    assert!(replaced_count > 0);
-    assert_eq!(simulation.counters().get("node.peer_banned"), 0);
     Ok(())
 }

@@ -27,7 +27,7 @@
 //! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
 //! - The shard is hot: What its own certificate needs to arrive 250 ms into the height.
 //!
-//! A chunk is never sent before its parent has its prevotes, nor without segments before that is final and applied.
+//! A chunk is never sent before its parent is final and applied. An earlier one gains nothing (`journal/early-chunks.md`).
 
 mod budget;
 pub(super) mod relative_load;
@@ -41,7 +41,6 @@ use basalt_kernel::Timers;
 use basalt_types::{Block, BlockBody, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 use self::{budget::Budget, relative_load::RelativeLoad};
-use super::prefetcher::MIN_SEGMENT_PARTS;
 use crate::ProtocolConfig;
 use crate::context::Context;
 
@@ -147,8 +146,6 @@ pub(super) struct Observation {
     pub builder_ratio: f64,
     /// When most certificates had reached the proposer, according to the block.
     certificate_delay: Option<Duration>,
-    /// How long before the block's finality an early chunk could have been built on it.
-    pub voting_time: Duration,
     /// The load latency of the shard's chunk, according to its producer.
     pub reported_latency: Option<Duration>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
@@ -288,9 +285,7 @@ impl Planner {
     /// Plans the chunk that follows the head's block.
     pub(super) fn observe_block(&mut self, context: &Context, observation: Observation) {
         let (timers, chain) = (&context.timers, &context.chain);
-        let is_prefetched = self.plan.expected_bytes >= MIN_SEGMENT_PARTS * chain.config.part_bytes;
-        let early_time = if is_prefetched { observation.voting_time } else { Duration::ZERO };
-        let idle_time = (chain.height_start + early_time).saturating_sub(timers.now());
+        let idle_time = chain.height_start.saturating_sub(timers.now());
         self.update_plan(timers, &chain.config, observation, idle_time);
     }
 
