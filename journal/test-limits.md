@@ -306,3 +306,16 @@ Every test binary and the Python tests ran at load averages of 100 to 500 on 32 
 The process tests took 620 s of CI's 857, with four networks at a time. One by one they take 3,390 s and only 1,360 s of CPU time, so eight now run at a time: 407 s on the loaded machine (one run).
 
 Not adopted, after one run of six simulations each: `opt-level = 2` cut their CPU time from 57 to 44 s, but lengthens the build that every step waits for by an amount that was not measured. Larger caches of glibc's allocator raised it to 62 s.
+
+## The overload tests judge four runs together
+
+`overload_gives_steady_blocks` and `chunk_budgets_do_not_overshoot_together` each judged one run of 12 s. Saturated hosts lost a chunk in 2 of 34 such runs, and the rate on slow links ranged from 38,700 to 48,900/s around its
+limit of 40,000/s. So any change of the protocol made one of them fail on some seed. `overloaded_hosts_give_steady_blocks_and_lose_few_chunks` and `overloaded_links_give_steady_blocks_and_lose_no_chunk` replace them, with four runs each.
+
+| Limit | Before, in each run | Now |
+|---|---|---|
+| Latency, share of chunks, length of the cycle | | The same in each run |
+| Rate | 50,000/s; 40,000/s on slow links | A mean of 60,000/s; of 40,000/s |
+| Heights within an included chunk | 97% | 98% of all runs |
+| Largest over smallest size | 2 | A mean of 1.9 |
+| Gaps of three blocks | None | None in any run on slow links. **At most three in the four runs on saturated hosts, which is weaker** |
