@@ -186,7 +186,6 @@ impl Consensus {
         let claims = (preview.certificates.iter()).map(|(digest, aggregate)| {
             head.validators().build_digest_claim(*digest, aggregate).ok()
         });
-        // A late chunk of the previous epoch may have a retired signer, so this is no fault.
         let Some(claims) = claims.collect::<Option<Vec<_>>>() else { return };
         let batch_size = size.div_ceil(size.div_ceil(MAX_BATCH_SIZE));
         previews.unverified.extend(claims.chunks(batch_size).map(|claims| Batch(claims.to_vec())));

@@ -1,0 +1,36 @@
+# A core for the proposer's messages
+
+## Problem
+
+Without a region, at 25,000/s on the reference network (commit d0606d97, 48 heights), four blocks held only 12 to 20 of their 64 chunks, although nearly all were certified 150 to 350 ms before the
+deadline. In all, 255 chunks that had been certified over 100 ms before a proposal were missing from it. Each such block starts the two-block cycle for most shards.
+
+A block records when its proposer read each certificate. That was 10 to 25 ms after the aggregator had built it on most proposers, over 80 ms on 13, and 200 to 400 ms on the worst.
+
+## Causes
+
+1. **The proposer's thread had a sixth of a core.** On the machine of one such proposer, the network threads together ran for 20 ms and waited for 115 ms in each sample of 28 ms. A proposer reads its certificates in one queue with an acknowledgement
+   from every validator. Once it is 100 ms late, its [watchers](liveness.md#proposers) alert all voters, which adds a ping and a reply for each: 48 alerts in 50 s, and none in the healthy case.
+2. **Each poll summed the acknowledged stake once for each missing shard,** up to 64 times 800 validators, from the moment when the acknowledgements were aggregated. One stall began at that moment. A model that read the same trace found this; its cost was not measured alone.
+
+Blocks that list hundreds of validators as absent have the same cause: their proposers had not read those acknowledgements yet. Such a record has no timely quorum, so it counts no misses and moves no duty.
+
+## Change
+
+The sum is computed once. While `Node::has_central_duty` holds, the event loop gives its thread niceness -10, like the jobs that build chunks. Beside eight other network threads and 16 validation threads, its share of four cores
+rises from 0.3 cores to a whole one (calculated from the kernel's weights).
+
+The duty covers the first four proposers of this height and of the next, because voters ping them a height ahead, and the collectors, the vote relays and a relay that is forwarding a proposal.
+Networks of up to 32 validators have none. Without `RLIMIT_NICE` nothing changes. A peer that floods such a node now takes up to a core from its validation, for two heights.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Niceness -10 for every network thread | Not built. Five of a machine's eight were runnable at once, so the proposer would still share with four that copy witnesses |
+| Acknowledgements through relays | No. The proposer judges lateness by arrival, so a faulty relay could make honest validators absent in an honest block |
+| Certificates first in the inbound queue | No. The sender chooses the priority, and the transport's work for each packet comes before that queue |
+| No alert about a proposer that still answers | Not built. Skipping a slow proposer is the alert's purpose |
+
+The simulator's cloud hosts model the niceness. They share cores evenly and starve no thread as Linux did, so they show little: 483 and 455 ms from the proposal to the median finality, without and with it
+(`basalt-sim --load region-loss --cloud --hosts 100 --seconds 12 --seed 1`).
