@@ -29,6 +29,9 @@ pub const CERTIFICATE_COST_BYTES: usize = 16_000;
 const MIN_PREVIEW_SIZE: usize = 8;
 /// Bounds the work that is wasted if the proposal arrives during a job.
 const MAX_BATCH_SIZE: usize = 18;
+/// Time into a height before which a proposer sends no preview while all regions answer. Until then the
+/// certificates arrive so close together that a preview would only delay the proposal.
+const HEALTHY_DELAY_MS: u32 = 250;
 /// A voter accepts this many certificates for each shard in all rounds of a height.
 const MAX_CLAIMS_PER_SHARD: usize = 2;
 
@@ -137,6 +140,11 @@ impl Consensus {
         let head = context.chain.head.clone();
         let min_count = MIN_PREVIEW_SIZE.max(assembler.count_missing_chunks(&context.chain));
         if !head.duties().rules().has(Feature::Previews) || assembler.final_claims.len() < min_count
+        {
+            return;
+        }
+        if context.peers.reachability.sum_unanswered_stake() == 0
+            && context.timers.poll_delay(context.chain.height_start, HEALTHY_DELAY_MS).is_pending()
         {
             return;
         }

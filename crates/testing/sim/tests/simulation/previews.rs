@@ -1,15 +1,16 @@
 //! Voters verify chunk certificates ahead of their proposal, and accept the same blocks as without that.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{Scenario, Simulation, Violation, derive_network_key};
-use basalt_types::{BlsSignature, Height, Round, ShardId};
+use basalt_types::{BlsSignature, Height, PeerId, Round, ShardId};
 
 use crate::support::*;
 
 const SHARD_COUNT: u16 = 17;
-const VERIFICATION_TIME: Duration = Duration::from_millis(400);
+/// It outlasts the prevotes, and fits between the first preview and the deadline.
+const VERIFICATION_TIME: Duration = Duration::from_millis(240);
 
 /// Returns a network, and the first height whose chunks cannot have been sent yet.
 fn start_network(validator_count: usize) -> Result<(Simulation, Height), Violation> {
@@ -44,6 +45,38 @@ fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult 
         };
         let [with, without] = [measure_latency(true)?, measure_latency(false)?];
         assert!(with + VERIFICATION_TIME / 4 < without, "{validator_count}: {with:?}, {without:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn early_block_has_previews_only_without_a_region() -> TestResult {
+    for is_cut in [false, true] {
+        let mut scenario = Scenario::new(get_seed(), 32, SHARD_COUNT);
+        scenario.workload.requests_per_second = 0;
+        let mut simulation = start_simulation(scenario)?;
+        if is_cut {
+            simulation.inject_fault(ISOLATION, (0..32).step_by(4).map(PeerId), 3600 * SECOND);
+        }
+        finalize_blocks(&mut simulation, 10)?;
+        let heights = Rc::new(RefCell::new(BTreeSet::new()));
+        let shared_heights = heights.clone();
+        simulation.set_interceptor(build_filter(move |_, _, message| {
+            if let Message::AtHeight(height, HeightMessage::Preview { .. }) = message {
+                shared_heights.borrow_mut().insert(*height);
+            }
+            Some(Duration::ZERO)
+        }));
+        let blocks = finalize_blocks(&mut simulation, 10)?.iter();
+        let early = Vec::from_iter(blocks.filter(|record| {
+            let chunks = &record.finalized.block.body.chunks;
+            chunks.len() == usize::from(SHARD_COUNT)
+                && chunks.iter().all(|chunk| chunk.certified_after_ms < 230)
+        }));
+        assert!(!early.is_empty(), "is_cut {is_cut}");
+        let has_previews =
+            early.iter().any(|record| heights.borrow().contains(&record.head.height()));
+        assert_eq!(has_previews, is_cut);
     }
     Ok(())
 }
