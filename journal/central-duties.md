@@ -20,7 +20,7 @@ Blocks that list hundreds of validators as absent have the same cause: their pro
 The sum is computed once. While `Node::has_central_duty` holds, the event loop gives its thread niceness -10, like the jobs that build chunks. Beside eight other network threads and 16 validation threads, its share of four cores
 rises from 0.3 cores to a whole one (calculated from the kernel's weights).
 
-The duty covers the first four proposers of this height and of the next, because voters ping them a height ahead, and the collectors, the vote relays and a relay that is forwarding a proposal.
+The duty covers the first four proposers of this height and of the next, because voters ping them a height ahead, and the collectors and a relay that is forwarding a proposal.
 Networks of up to 32 validators have none. Without `RLIMIT_NICE` nothing changes. A peer that floods such a node now takes up to a core from its validation, for two heights.
 
 ## Options
@@ -34,3 +34,29 @@ Networks of up to 32 validators have none. Without `RLIMIT_NICE` nothing changes
 
 The simulator's cloud hosts model the niceness. They share cores evenly and starve no thread as Linux did, so they show little: 483 and 455 ms from the proposal to the median finality, without and with it
 (`basalt-sim --load region-loss --cloud --hosts 100 --seconds 12 --seed 1`).
+
+## On the reference network
+
+One set of machines, 25,000/s without a region, about 50 heights for each run. Both changes were measured together, and beside [previews](certificate-previews.md) and changes to the chunks.
+
+| | d1a81146 | 6e67c5fe, three runs with different switches |
+|---|---|---|
+| Chunks that were certified 100 ms before a proposal and are missing from it | 141 | 0, 1, 0 |
+| Proposers that read the median certificate over 80 ms late | 9 | 0, 3, 1 |
+| That delay in the 90th percentile height | 119 ms | 33, 22, 23 ms |
+
+The cost to the other threads of such a machine was not measured alone. In one of those 150 heights a proposal reached half of the voters 200 to 400 ms late. The proposer's machine was slow for its other validators too, but a burst that overflows the
+transmit queue sooner at the higher priority is not excluded.
+
+## What remains of the voting
+
+| Without a region, ms after the proposal | Limit | Measured, where previews came early enough |
+|---|---|---|
+| A quorum has the proposal | 80 | 111 to 123 |
+| It has the prevotes | 160 | 214 to 240 |
+| The median validator has the commit | 230 | 312 to 353 |
+
+Each step waits for 89% of the surviving stake, and so for the slower machines. [Spreading the collectors' work](vote-relays.md) gained nothing. A skipped round is not on this path: its proposals came as soon after the certificates as others.
+The first height of a cut whose proposer is lost was proposed 849 ms after its start, in round 1. That wait is the detection of the cut, and was not changed.
+
+The proposer still waits until 600 ms for a missing chunk. Closing sooner would only omit more, and such a block is now final at about 930 ms, before the next height starts.

@@ -14,6 +14,7 @@ Meanwhile the proposer had held half of the certificates for 150 to 300 ms, whil
 Under `Feature::Previews`, which only keeps the message from release 0.5.0:
 
 1. A proposer sends the certificates that it has verified and not sent, once they number at least 8 and at least as many as are missing. With 64 shards that is 32, 16 and 8. It leaves out those that a better chunk may replace.
+   While all regions answer, it sends none in the first 250 ms of the height.
 2. A preview has only the digests, signers and signatures, about 190 bytes a chunk. It is signed, and takes the proposal's primary relays, without a backup or a repetition.
 3. A voter verifies the sums of batches of up to 18, one at a time and at the lowest priority, until a proposal arrives.
 4. The job of the block subtracts each valid batch of which the block has every claim, and verifies the rest.
@@ -43,6 +44,24 @@ The first version was a wrong guess: it moved the CPU time to the moment when th
 | Exact verification of each certificate, so that any subset counts | It costs [a quarter more](certificates.md) |
 | Prevotes before the vote record is synced | A restarted validator could sign twice |
 
+## On the reference network
+
+One set of machines, 25,000/s without a region, about 50 heights for each run. The *lead* is the time from a height's median certificate to its proposal. Figures are the median ms from the proposal to the median finality, over 5 to 18 heights each.
+The later runs also have the [higher priority](central-duties.md) of collectors, which was not measured alone. The first two have [vote relays](vote-relays.md).
+
+| Lead | d1a81146 | 6e67c5fe, three runs |
+|---|---|---|
+| Under 110 ms | 403 | 416, 428, 404 |
+| 110 to 150 ms | 415 | 398, 396, 368 |
+| 150 to 230 ms | 398 | 342, 346, 348 |
+| Longer | 386 | 323, 312, 353 |
+| All heights | 396 | 373, 383, 370 |
+
+So the gain is 50 to 70 ms in the late blocks, which set the p99, and none in the early ones. I had expected 90 ms in most: once proposers kept up, the leads were half of those in the first trace.
+
+In a healthy network the lead is mostly under 110 ms and half of the validators are on standby. There previews delayed the proposal by about 10 ms (278 against 286 to 292 ms to finality, over 6 or 7 heights each), and cost 4.4 messages for each validator.
+That led to the wait of 250 ms, which has not run on the reference network.
+
 ## Cost
 
-Up to three more messages and 11 kB for each validator and height. Each batch costs about 1 ms more than its share of one sum, so a block takes about 4 ms more of 27 (calculated). A proposal that arrives during a batch wastes that one.
+None in a healthy height that is proposed within 250 ms. Otherwise three to five more messages and 11 kB for each validator. Each batch costs about 1 ms more than its share of one sum, so a block takes about 4 ms more of 27 (calculated). A proposal that arrives during a batch wastes that one.

@@ -62,7 +62,6 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::Proposal { proposal, signature, relay_role: None },
         HeightMessage::Preview { preview, signature },
         HeightMessage::Vote(signed),
-        HeightMessage::VoteBatch { vote: signed.vote, shares: vec![(SENDER, share)] },
         HeightMessage::Certificate(certificate),
         HeightMessage::CandidateRequest { block_hash },
         HeightMessage::Candidate(block),

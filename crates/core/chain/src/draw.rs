@@ -20,7 +20,6 @@ pub(crate) enum Purpose {
     Learners(ShardId),
     /// The holders of the slice with this index.
     Holders(ShardId, u8),
-    VoteRelays,
 }
 
 /// Returns the ChaCha8 keystream for `seed` and `purpose`, as fractions of 2^64.

@@ -22,14 +22,9 @@ use crate::{Committee, QuorumTable, Topology, turns};
 /// Number of regions, largest first, that get a vote collector.
 const MAX_COLLECTOR_REGIONS: usize = 4;
 const MIN_COLLECTOR_COUNT: usize = 3;
-/// From this many present validators on, a region has vote relays or two collectors, so that one slow
-/// machine does not delay all the others.
+/// From this many present validators on, a region has two collectors, so that one slow machine does
+/// not delay all the others.
 const MIN_TWO_COLLECTOR_REGION_SIZE: usize = 32;
-/// A region has the square root of the validator count over this as vote relays. The votes that one relay
-/// receives then cost about as much as the batches of the others.
-const VOTE_RELAY_DIVISOR: usize = 8;
-/// Fewer relays would be no faster than a collector.
-const MIN_VOTE_RELAY_COUNT: usize = 5;
 /// Bounds the search for a validator that differs from earlier draws.
 const MAX_REDRAW_COUNT: usize = 16;
 /// Rounds are grouped by this number, and a group avoids repeating a proposer.
@@ -245,7 +240,7 @@ impl Duties {
 
     /// Returns the validators that aggregate the votes of `round`: the proposer, one validator in
     /// each other large region, and an additional one for each of those that is absent or alone in a
-    /// large region without vote relays. Voters act on the first certificate that reaches them.
+    /// region of many validators. Voters act on the first certificate that reaches them.
     pub fn get_collectors(&self, round: Round) -> Vec<ValidatorId> {
         let proposer = self.get_proposer(round);
         let mut collectors = vec![proposer];
@@ -269,9 +264,7 @@ impl Duties {
                 collectors.iter().filter(|id| get_region_index(id) == region_index).count();
             let backup_fraction = if !self.is_present(collectors[index]) {
                 fraction
-            } else if peer_count == 1
-                && region.validators().len() >= MIN_TWO_COLLECTOR_REGION_SIZE
-                && self.count_vote_relays(region) == 0
+            } else if peer_count == 1 && region.validators().len() >= MIN_TWO_COLLECTOR_REGION_SIZE
             {
                 fraction.wrapping_add(u64::MAX / 2)
             } else {
@@ -282,31 +275,6 @@ impl Duties {
             collectors.extend(backup.filter(|backup| !collectors.contains(backup)));
         }
         collectors
-    }
-
-    /// Draws the vote relays of each region that has a collector, by region index. They only overtake the
-    /// collectors, so stake plays no part. Small validators also have the idlest network threads.
-    pub fn draw_vote_relays(&self) -> Vec<Vec<ValidatorId>> {
-        let mut fractions = generate_fractions(&self.input.seed, Purpose::VoteRelays);
-        let draw_relays = |region: &StakeTable| {
-            let mut candidates = region.validators().to_vec();
-            let draw_relay = |fraction| {
-                candidates.swap_remove(scale_fraction(fraction, candidates.len() as u64) as usize)
-            };
-            fractions.by_ref().take(self.count_vote_relays(region)).map(draw_relay).collect()
-        };
-        self.present_by_region.iter().take(MAX_COLLECTOR_REGIONS).map(draw_relays).collect()
-    }
-
-    fn count_vote_relays(&self, present_region: &StakeTable) -> usize {
-        static IS_DISABLED: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("BASALT_TRY_NO_VOTE_RELAYS").is_ok());
-        let relay_count = (self.validators().validator_count() / VOTE_RELAY_DIVISOR).isqrt();
-        let has_relays = self.rules.has(Feature::VoteRelays)
-            && !*IS_DISABLED
-            && relay_count >= MIN_VOTE_RELAY_COUNT
-            && present_region.validators().len() >= MIN_TWO_COLLECTOR_REGION_SIZE;
-        if has_relays { relay_count } else { 0 }
     }
 
     /// Returns the replica that builds the chunk of `shard`.

@@ -86,11 +86,6 @@ impl Topology {
         self.region_indexes.get(validator.as_index()).copied().unwrap_or(0)
     }
 
-    /// Returns the number of lower ids in the region of `validator`, or `None` for a retired or unknown id.
-    pub fn find_rank_in_region(&self, validator: ValidatorId) -> Option<usize> {
-        self.regions[self.get_region_index(validator)].validators().binary_search(&validator).ok()
-    }
-
     /// Returns the total stake of a region, which must exist.
     pub fn get_region_stake(&self, region_index: usize) -> u64 {
         self.regions[region_index].total_stake()

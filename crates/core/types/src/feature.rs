@@ -82,8 +82,6 @@ pub enum Feature {
     TurnCycles,
     /// Voters accept chunk certificates ahead of their proposal.
     Previews,
-    /// In a large network, relays in each region share the work of a collector.
-    VoteRelays,
     /// The timely quorum that counts misses is one of the stake that has not stopped.
     RunningQuorums,
     /// The completion of a recovery needs the proofs of its keys too.
@@ -137,7 +135,6 @@ impl Feature {
             | Self::KeyProofs => ProtocolVersion::V5,
             Self::TurnCycles
             | Self::Previews
-            | Self::VoteRelays
             | Self::RunningQuorums
             | Self::KeyGenerations
             | Self::CompletionKeyProofs

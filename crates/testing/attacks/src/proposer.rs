@@ -21,7 +21,6 @@ impl Attacker {
             HeightMessage::Proposal { .. }
             | HeightMessage::Preview { .. }
             | HeightMessage::Vote(_)
-            | HeightMessage::VoteBatch { .. }
             | HeightMessage::Certificate(_)
                 if self.performs(Attack::WithheldVotes) =>
             {

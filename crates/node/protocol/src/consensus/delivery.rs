@@ -8,7 +8,6 @@
 //! | Proposal | The group's fastest member forwards it, to the largest stakes first | A backup, drawn by stake and unknown to that relay, forwards it after 25 ms without a copy. The proposer chooses new relays after 400 ms. A voter requests it 180 ms after it is due |
 //! | Prevote certificate | Each collector sends it to the other collectors and its region, to the largest stakes first | The proposer covers the other regions, and another collector the proposer's: at once if the region's collector has not just answered a ping, and otherwise after 200 ms. After 350 ms without a commit, every collector covers all regions |
 //! | Commit certificate | The same, to the next chunk producers first | The same, always at once. Every collector covers all regions if the commit took over 350 ms |
-//! | Both, in a large network | Two [vote relays](super::vote_relay) of the recipient's region | The collectors, as above |
 //! | Timeout certificate | The same as for prevotes | About 32 voters pass it to the next proposer, whose proposal contains it |
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
@@ -151,7 +150,6 @@ impl Consensus {
     /// Sends the delayed copies that are due. The proposer of `expected_round` pings its collectors.
     pub fn poll_delivery(&mut self, context: &mut Context, expected_round: Round) {
         self.round_state.relay.poll(context);
-        self.own_vote_relay.iter_mut().for_each(|relay| relay.poll(context));
         let is_due =
             |copies: &mut SpareCopies| context.timers.poll_deadline(copies.send_at).is_ready();
         for copies in Vec::from_iter(self.spare_copies.extract_if(.., is_due)) {
@@ -164,24 +162,6 @@ impl Consensus {
                 collectors[1..].iter().for_each(|&collector| context.probe_peer(collector));
             }
         }
-    }
-
-    /// Sends `certificate` to the region's other vote relays and to this one's voters there, if this node is one.
-    pub(super) fn relay_certificate(
-        &mut self,
-        context: &mut Context,
-        certificate: &VoteCertificate,
-    ) {
-        let kind = certificate.vote.kind;
-        let Some(relay) = self.own_vote_relay.as_mut().filter(|_| kind != VoteKind::Timeout) else {
-            return;
-        };
-        relay.finish_exchange(certificate.vote);
-        let (chain, own_id) = (&context.chain, context.chain.identity().id);
-        let mut recipients = self.vote_relays.get_regional_relays(chain, own_id).to_vec();
-        recipients.retain(|&id| id != own_id);
-        recipients.extend(order_recipients(chain, kind, relay.iter_recipients(chain)));
-        context.send_urgently(recipients, HeightMessage::Certificate(certificate.clone()));
     }
 
     /// Sends `certificate` to the other `collectors`, and to this collector's region and those without
@@ -200,13 +180,11 @@ impl Consensus {
             others.iter().any(|&other| get_region(other) == get_region(id))
         };
         let (mut recipients, others): (Vec<_>, Vec<_>) =
-            order_recipients(&context.chain, kind, head.validators().iter_validators())
-                .into_iter()
-                .partition(|&id| {
-                    collectors.contains(&id)
-                        || is_in_region_of(id, &[own_id])
-                        || !is_in_region_of(id, collectors)
-                });
+            order_recipients(&context.chain, kind).into_iter().partition(|&id| {
+                collectors.contains(&id)
+                    || is_in_region_of(id, &[own_id])
+                    || !is_in_region_of(id, collectors)
+            });
         // The two collectors of a region start with different halves of it.
         let earlier = &collectors[..collectors.iter().position(|&id| id == own_id).unwrap_or(0)];
         let later = &collectors[earlier.len() + 1..];
@@ -214,13 +192,8 @@ impl Consensus {
             0 => is_in_region_of(own_id, earlier),
             _ => is_in_region_of(own_id, later) && !is_in_region_of(own_id, earlier),
         };
-        let vote_relays = self.vote_relays.get_regional_relays(&context.chain, own_id);
         recipients.sort_by_key(|&id| {
-            (
-                !collectors.contains(&id) && !vote_relays.contains(&id),
-                !is_in_region_of(id, &[own_id]),
-                is_postponed(id),
-            )
+            (!collectors.contains(&id), !is_in_region_of(id, &[own_id]), is_postponed(id))
         });
         let (covered, mut remaining): (Vec<_>, Vec<_>) = others
             .into_iter()
@@ -305,13 +278,9 @@ fn sort_by_stake(
     others
 }
 
-/// Returns the other `validators` in the order in which they get a certificate of `kind`.
-fn order_recipients(
-    chain: &HeightContext,
-    kind: VoteKind,
-    validators: impl Iterator<Item = ValidatorId>,
-) -> Vec<ValidatorId> {
-    let mut validators = sort_by_stake(chain, validators);
+/// Returns the other validators in the order in which they get a certificate of `kind`.
+fn order_recipients(chain: &HeightContext, kind: VoteKind) -> Vec<ValidatorId> {
+    let mut validators = sort_by_stake(chain, chain.head.validators().iter_validators());
     if matches!(kind, VoteKind::Precommit(_)) {
         // No further quorum waits for a commit, but the next height waits for its producers.
         let get_producer = |shard| chain.head.following_duties().get_chunk_producer(shard);

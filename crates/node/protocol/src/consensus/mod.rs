@@ -3,8 +3,7 @@
 //! Safety assumes that less than a third of stake is faulty. Liveness also needs bounded delays.
 //! Deviations from the published algorithm:
 //!
-//! - Votes go to a few collectors, which broadcast BLS certificates. In a large network, relays that
-//!   share this work usually overtake them.
+//! - Votes go to a few collectors, which broadcast BLS certificates.
 //! - A prevote does not wait for the block's signatures to be verified; a precommit does.
 //!   Verification therefore overlaps the first voting step, and only valid blocks are locked.
 //! - Nil votes are not sent. A round ends with a certificate of timeout votes. A timeout vote
@@ -40,7 +39,6 @@ pub(crate) mod slowness;
 mod standby;
 pub(crate) mod tally;
 mod timeout;
-mod vote_relay;
 mod voter;
 pub(crate) mod write_ahead;
 
@@ -53,8 +51,8 @@ use std::{
 use basalt_chain::ChainHead;
 use basalt_kernel::Retry;
 use basalt_types::{
-    Block, Commit, FinalizedBlock, Hash, Round, SignatureShare, SigningPayload, ValidatorId, Vote,
-    VoteCertificate, VoteKind,
+    Block, Commit, FinalizedBlock, Hash, Round, SigningPayload, ValidatorId, Vote, VoteCertificate,
+    VoteKind,
 };
 use rand::RngExt;
 
@@ -73,7 +71,6 @@ use self::{
     monitor::MONITORED_ROUND_COUNT,
     proposal::BlockChoice,
     standby::Standby,
-    vote_relay::{VoteRelay, VoteRelays},
 };
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
@@ -145,8 +142,6 @@ pub(crate) struct Consensus {
     commit_certificate: Option<VoteCertificate>,
     pub candidates: Candidates,
     collector: Collector,
-    vote_relays: VoteRelays,
-    own_vote_relay: Option<VoteRelay>,
     standby: Option<Standby>,
     spare_copies: Vec<SpareCopies>,
     /// When the commit is overdue that should follow the prevotes which this collector has sent.
@@ -178,7 +173,6 @@ impl Consensus {
             VoteRecord::default()
         };
         let round = record.voter.round();
-        let vote_relays = VoteRelays::new(&context.chain);
         let mut consensus = Self {
             voter: record.voter,
             round_state: RoundState::new(context, round, record.entry_certificate, &late_rounds),
@@ -189,8 +183,6 @@ impl Consensus {
             proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
-            own_vote_relay: VoteRelay::new(&context.chain, &vote_relays),
-            vote_relays,
             standby: Standby::new(&context.chain),
             spare_copies: Vec::new(),
             commit_deadline: None,
@@ -259,19 +251,13 @@ impl Consensus {
         self.candidates.handle_fetched_block(context, block);
     }
 
-    /// Returns whether `vote` is of this height, and of a round whose shares this node may keep.
-    fn is_within_reach(&self, chain: &HeightContext, vote: Vote) -> bool {
-        let max_lead = if vote.kind == VoteKind::Timeout { MONITORED_ROUND_COUNT } else { 1 };
-        vote.height == chain.height() && vote.round.0 <= self.round().0 + max_lead
-    }
-
     pub fn handle_vote(&mut self, context: &mut Context, from: ValidatorId, signed: SignedVote) {
         let vote = signed.vote;
-        if !self.is_within_reach(&context.chain, vote) {
+        let max_lead = if vote.kind == VoteKind::Timeout { MONITORED_ROUND_COUNT } else { 1 };
+        if vote.height != context.chain.height() || vote.round.0 > self.round().0 + max_lead {
             return;
         }
         if self.needs_certificate(vote) {
-            self.own_vote_relay.iter_mut().for_each(|relay| relay.add_vote(context, from, signed));
             self.collector.add_vote(context, from, signed);
         } else if vote.kind == VoteKind::Timeout
             && let Some(certificate) = &self.round_state.entry_certificate
@@ -280,21 +266,6 @@ impl Consensus {
             )
         {
             context.send_at_height([from], HeightMessage::Certificate(certificate.clone()));
-        }
-    }
-
-    pub fn handle_vote_batch(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorId,
-        vote: Vote,
-        shares: Vec<(ValidatorId, SignatureShare)>,
-    ) {
-        if self.is_within_reach(&context.chain, vote)
-            && self.needs_certificate(vote)
-            && let Some(relay) = &mut self.own_vote_relay
-        {
-            relay.add_batch(context, from, vote, shares);
         }
     }
 
@@ -322,19 +293,6 @@ impl Consensus {
 
     pub fn finish_aggregation(&mut self, context: &mut Context, vote: Vote, output: Aggregation) {
         if let Some(certificate) = self.collector.finish_aggregation(context, vote, output) {
-            self.accept_certificate(context, certificate);
-        }
-    }
-
-    pub fn finish_relayed_aggregation(
-        &mut self,
-        context: &mut Context,
-        vote: Vote,
-        output: Aggregation,
-    ) {
-        if let Some(relay) = &mut self.own_vote_relay
-            && let Some(certificate) = relay.finish_aggregation(context, vote, output)
-        {
             self.accept_certificate(context, certificate);
         }
     }
@@ -414,7 +372,6 @@ impl Consensus {
         // A collector also passes on another collector's certificate, which a faulty one may have
         // sent to only a few validators.
         let collectors = get_collectors(&context.chain, vote);
-        self.relay_certificate(context, &certificate);
         if collectors.contains(&context.chain.identity().id) {
             self.broadcast_certificate(context, &collectors, &certificate);
         }
@@ -478,10 +435,10 @@ impl Consensus {
     fn send_vote(&self, chain: &HeightContext, write_ahead: &mut WriteAhead, kind: VoteKind) {
         let signed = sign_vote(chain, self.round(), kind);
         self.store_record(chain, write_ahead);
-        let mut recipients = self.vote_relays.list_relays(chain, chain.identity().id);
-        let mut collectors = get_collectors(chain, signed.vote);
-        collectors.retain(|id| !recipients.contains(id));
-        recipients.append(&mut collectors);
-        write_ahead.send_after_sync(chain, recipients, HeightMessage::Vote(signed));
+        write_ahead.send_after_sync(
+            chain,
+            get_collectors(chain, signed.vote),
+            HeightMessage::Vote(signed),
+        );
     }
 }

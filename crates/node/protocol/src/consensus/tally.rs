@@ -1,6 +1,6 @@
 //! Aggregation of signature shares: aggregate first, verify once, and bisect only on failure.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use basalt_kernel::HeightJob;
 use basalt_types::bls::{AggregateClaim, ValidatorScheme};
@@ -12,10 +12,6 @@ use basalt_types::{
 use crate::context::Context;
 use crate::context::height_context::HeightContext;
 use crate::context::job::HeightJobResult;
-
-/// The signature checks that a tally of relayed shares may run. They suffice to exclude one invalid share
-/// among 1,000. Nobody can be banned for such a share, so its cost must be small.
-const MAX_RELAYED_CHECK_COUNT: u32 = 24;
 
 #[derive(Clone, Copy)]
 struct WeightedShare {
@@ -43,7 +39,6 @@ impl VerifiedAggregate {
 pub(crate) struct Aggregation {
     aggregate: Option<VerifiedAggregate>,
     invalid_shares: Vec<WeightedShare>,
-    remaining_check_count: u32,
 }
 
 /// The shares received for one payload.
@@ -54,8 +49,6 @@ pub(crate) struct Tally {
     weight: u64,
     has_new_shares: bool,
     is_aggregating: bool,
-    /// The remaining signature checks, if the shares come from others than their signers.
-    check_budget: Option<u32>,
 }
 
 impl Tally {
@@ -67,14 +60,7 @@ impl Tally {
             weight: 0,
             has_new_shares: false,
             is_aggregating: false,
-            check_budget: None,
         }
-    }
-
-    /// Creates a tally for shares that their signers may not have sent. It bans nobody, and gives up
-    /// after [`MAX_RELAYED_CHECK_COUNT`] signature checks.
-    pub fn new_relayed(payload: SigningPayload, min_weight: u64) -> Self {
-        Self { check_budget: Some(MAX_RELAYED_CHECK_COUNT), ..Self::new(payload, min_weight) }
     }
 
     /// Total weight of the shares that are not known to be invalid.
@@ -130,21 +116,14 @@ impl Tally {
         &mut self,
         chain: &HeightContext,
     ) -> Option<impl FnOnce() -> Aggregation + use<>> {
-        let check_count = self.check_budget.unwrap_or(u32::MAX);
-        if self.is_aggregating
-            || !self.has_new_shares
-            || self.weight < self.min_weight
-            || check_count == 0
-        {
+        if self.is_aggregating || !self.has_new_shares || self.weight < self.min_weight {
             return None;
         }
         (self.is_aggregating, self.has_new_shares) = (true, false);
         let (validators, min_weight) = (chain.head.validators().clone(), self.min_weight);
         let digest = self.payload.compute_digest(chain.spec.signing_domain());
         let shares = self.shares.values().copied().collect();
-        Some(move || {
-            aggregate_valid_shares(validators.scheme(), digest, shares, min_weight, check_count)
-        })
+        Some(move || aggregate_valid_shares(validators.scheme(), digest, shares, min_weight))
     }
 
     /// Bans the signers of invalid shares. Returns the aggregate if the rest has enough weight.
@@ -154,44 +133,37 @@ impl Tally {
         output: Aggregation,
     ) -> Option<VerifiedAggregate> {
         self.is_aggregating = false;
-        self.check_budget = self.check_budget.map(|_| output.remaining_check_count);
         for invalid in output.invalid_shares {
             self.shares.remove(&invalid.signer);
             self.weight = self.weight.strict_sub(invalid.weight);
-            if self.check_budget.is_none() {
-                context.peers.invalid_signers.insert(invalid.signer.into());
-                context.ban_peer(invalid.signer, "invalid signature share");
-            }
+            context.peers.invalid_signers.insert(invalid.signer.into());
+            context.ban_peer(invalid.signer, "invalid signature share");
         }
         output.aggregate
     }
 }
 
-/// After `max_check_count` signature checks, all further shares count as invalid.
 fn aggregate_valid_shares(
     scheme: &ValidatorScheme,
     digest: Hash,
     mut shares: Vec<WeightedShare>,
     min_weight: u64,
-    max_check_count: u32,
 ) -> Aggregation {
-    let remaining_count = Cell::new(max_check_count);
     let verify_shares = |shares: &[WeightedShare]| {
-        remaining_count.set(remaining_count.get().checked_sub(1)?);
         let (signers, points): (Vec<_>, Vec<_>) =
             shares.iter().map(|entry| (entry.signer, entry.share)).unzip();
         let signature = scheme.aggregate_shares(&points)?;
         let claim = AggregateClaim { digest, signers: signers.clone(), signature };
         scheme.verify_claims(&[claim]).then_some(VerifiedAggregate { signers, signature })
     };
-    let (mut aggregate, mut invalid_shares) = (verify_shares(&shares), Vec::new());
-    if aggregate.is_none() {
-        let invalid_indexes =
-            find_invalid_indexes(&shares, &|subset| verify_shares(subset).is_some());
-        invalid_shares = invalid_indexes.iter().rev().map(|&index| shares.remove(index)).collect();
-        let has_weight =
-            shares.iter().map(|entry| entry.weight).fold(0, u64::strict_add) >= min_weight;
-        aggregate = if has_weight { verify_shares(&shares) } else { None };
+    if let Some(aggregate) = verify_shares(&shares) {
+        return Aggregation { aggregate: Some(aggregate), invalid_shares: Vec::new() };
     }
-    Aggregation { aggregate, invalid_shares, remaining_check_count: remaining_count.get() }
+    let invalid_indexes = find_invalid_indexes(&shares, &|subset| verify_shares(subset).is_some());
+    let invalid_shares = invalid_indexes.iter().rev().map(|&index| shares.remove(index)).collect();
+    let has_weight = shares.iter().map(|entry| entry.weight).fold(0, u64::strict_add) >= min_weight;
+    Aggregation {
+        aggregate: if has_weight { verify_shares(&shares) } else { None },
+        invalid_shares,
+    }
 }

@@ -75,5 +75,4 @@ pub(crate) enum HeightJobResult {
     /// With the batch, if it is valid.
     PreviewVerified(Option<crate::consensus::Batch>),
     VotesAggregated(Vote, Aggregation),
-    RelayedVotesAggregated(Vote, Aggregation),
 }

@@ -325,9 +325,6 @@ impl Node {
                 current.consensus.handle_proposal_request(context, from, round)
             }
             HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),
-            HeightMessage::VoteBatch { vote, shares } => {
-                current.consensus.handle_vote_batch(context, from, vote, shares)
-            }
             HeightMessage::Certificate(certificate) => {
                 current.consensus.handle_certificate(context, from, certificate)
             }

@@ -72,9 +72,6 @@ impl Node {
             HeightJobResult::VotesAggregated(vote, output) => {
                 current.consensus.finish_aggregation(context, vote, output)
             }
-            HeightJobResult::RelayedVotesAggregated(vote, output) => {
-                current.consensus.finish_relayed_aggregation(context, vote, output)
-            }
         }
     }
 }

@@ -225,9 +225,7 @@ impl Node {
                 let is_late = *height < self.context.chain.height();
                 let is_share = matches!(
                     message,
-                    HeightMessage::Vote(_)
-                        | HeightMessage::VoteBatch { .. }
-                        | HeightMessage::Acknowledgement { .. }
+                    HeightMessage::Vote(_) | HeightMessage::Acknowledgement { .. }
                 );
                 let is_redundant = matches!(message, HeightMessage::Certificate(certificate)
                     if is_late || !self.current.consensus.needs_certificate(certificate.vote));

@@ -103,9 +103,9 @@ pub enum HeightMessage {
     Readiness { shard: ShardId, signature: Signature },
     /// Block proposer to relays, and relay to its group.
     Proposal { proposal: Arc<Proposal>, signature: Signature, relay_role: Option<RelayRole> },
-    /// Voter to collectors and vote relays.
+    /// Voter to collectors.
     Vote(SignedVote),
-    /// Collector or vote relay to validators.
+    /// Collector to all validators.
     Certificate(VoteCertificate),
     /// Asks a voter for the block that it voted for.
     CandidateRequest { block_hash: Hash },
@@ -116,12 +116,6 @@ pub enum HeightMessage {
     ProposalRequest { round: Round },
     /// Block proposer to relays, and relay to its group.
     Preview { preview: Arc<crate::Preview>, signature: Signature },
-    /// Vote relay to the others of its region: the shares that its voters have sent since its last batch.
-    VoteBatch {
-        vote: Vote,
-        #[borsh(deserialize_with = "read_bounded_list::<MAX_VALIDATOR_COUNT, _, _>")]
-        shares: Vec<(basalt_types::ValidatorId, SignatureShare)>,
-    },
 }
 
 impl HeightMessage {

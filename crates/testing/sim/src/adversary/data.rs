@@ -23,7 +23,6 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             | HeightMessage::Candidate(_) => &[CorruptData, WithholdData],
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],
-            HeightMessage::VoteBatch { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Acknowledgement { .. } => &[InvalidShares, FalseSnapshotOffers],
             HeightMessage::CertifiedChunk(_) => {
                 &[ShortCertificate, ForgedCertificate, SelectiveCollector]

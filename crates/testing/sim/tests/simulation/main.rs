@@ -50,4 +50,3 @@ mod shard_recovery;
 mod stalls;
 mod support;
 mod turns;
-mod vote_relays;
