@@ -11,5 +11,5 @@ Three alternating runs of `scripts/benchmark --accounts 1000000 --set network.tr
 
 Plain transfers show no cost. The mix has a median p50 that is 7% higher, and takes 3.7% more CPU time.
 
-**Unexplained:** one run of the mix had 187,084 retryable refusals, four declined settlements and a largest witness of 4.07 MB, against 1.4 to 1.9 MB, although every chunk was included.
+**[Explained later](bug-one-late-chunk-starves-its-shard.md):** one run of the mix had 187,084 retryable refusals, four declined settlements and a largest witness of 4.07 MB, against 1.4 to 1.9 MB, although every chunk was included.
 No single change was isolated. The mempool's new limits are the first suspect, and the load generator differs between the commits too.

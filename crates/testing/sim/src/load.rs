@@ -206,11 +206,6 @@ impl LoadGenerator {
         })
     }
 
-    /// Stops resending and measuring the transfers that have no debit, as if their clients had ended.
-    pub fn abandon_transfers(&mut self) {
-        self.pending.clear();
-    }
-
     /// Iterates over the scheduled time and the credit latency of every transfer so far. Unfinished
     /// ones come last, with their age.
     fn iter_credit_samples(&self) -> impl Iterator<Item = (Duration, Duration)> {
