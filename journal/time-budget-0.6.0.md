@@ -54,3 +54,24 @@ The overload case then ran beside a steady 25,000/s, whose refused transfers wer
 
 The simulator and the trace disagree about chunks that are built on their parent's proposal, and the simulator has neither tunnels nor the real scheduler. On one set of machines, what do those chunks, vote relays,
 the rules for hot shards, optional spare seats and a profile-guided build each gain? Does the backlog of an overload now end within 10 blocks?
+
+## Ninth full run
+
+One set of machines, all with AVX-512. Their hosts took 4 to 8% of the CPU time. Each row is one run on a new chain, in this order, with the credit p50 and p99 in seconds. The cases lasted 20, 25, 30 and 60 s, and the last column covers the 50 s of the fault.
+
+| Build | 25,000/s | 100,000/s, and late chunks | Uneven, 70,000/s | No region, 25,000/s, and late chunks |
+|---|---|---|---|---|
+| d1a81146 | 1.14, 1.66 | 2.10, 5.79; 19.5% | | 1.65, 3.95; 4.9% |
+| 6e67c5fe | 1.18, 1.89 | 1.73, 4.21; 2.4% | 1.41, 2.64 | 1.55, 2.70; 0.15% |
+| That without chunks on the parent's proposal | 1.18, 1.73 | 1.62, 3.39; 1.3% | | 1.55, 2.70; 0.5% |
+| That commit without vote relays, rules for hot shards and optional spare seats | 1.15, 1.69 | | 1.46, 2.53 | 1.50, 3.05; 0.6% |
+| That commit, profile-guided from an older commit's training run | 1.16, 1.70 | 1.74, 3.63; 0.7% | | |
+
+**None of the five variants showed a gain,** although the simulator or one machine had predicted most of them. From the proposal to finality took 284 and 398 ms with vote relays, healthy and without a region, and 275 and 388 ms without them.
+The profile-guided build used 2,632 instead of 2,672 ms of a machine's second at 100,000/s. The gain over the first row therefore comes from the remaining changes, which this run does not separate.
+
+On the last build, 200,000/s for a minute finalized 102,800/s. At 25,000/s after that, the p99 fell from 16.8 s to under 2 s in 12 s. Without a region, 50,000/s had 4.3 s and 14.4 s.
+
+## Questions for the tenth full run
+
+How does the code that stays compare with release 0.5.0, in three alternating runs on one set of machines? What does each case measure at its full length, and do the history check and the audit pass?
