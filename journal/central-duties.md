@@ -13,11 +13,11 @@ A block records when its proposer read each certificate. That was 10 to 25 ms af
    from every validator. Once it is 100 ms late, its [watchers](liveness.md#proposers) alert all voters, which adds a ping and a reply for each: 48 alerts in 50 s, and none in the healthy case.
 2. **Each poll summed the acknowledged stake once for each missing shard,** up to 64 times 800 validators, from the moment when the acknowledgements were aggregated. One stall began at that moment. A model that read the same trace found this; its cost was not measured alone.
 
-Blocks that list hundreds of validators as absent have the same cause: their proposers had not read those acknowledgements yet. Such a record has no timely quorum, so it counts no misses and moves no duty.
+Blocks that list up to 785 validators as absent probably have the same cause: their proposers had not read those acknowledgements yet. A record without a timely quorum counts no misses, so it makes nobody lose a duty.
 
 ## Change
 
-The sum is computed once. While `Node::has_central_duty` holds, the event loop gives its thread niceness -10, like the jobs that build chunks. Beside eight other network threads and 16 validation threads, its share of four cores
+The sum is computed once. While `Node::has_central_duty` holds, the event loop gives its thread niceness -10, like the jobs that build chunks. Beside seven other network threads, the tunnel and 16 validation threads, its share of four cores
 rises from 0.3 cores to a whole one (calculated from the kernel's weights).
 
 The duty covers the first four proposers of this height and of the next, because voters ping them a height ahead, and the collectors and a relay that is forwarding a proposal.
@@ -33,7 +33,7 @@ Networks of up to 32 validators have none. Without `RLIMIT_NICE` nothing changes
 | No alert about a proposer that still answers | Not built. Skipping a slow proposer is the alert's purpose |
 
 The simulator's cloud hosts model the niceness. They share cores evenly and starve no thread as Linux did, so they show little: 483 and 455 ms from the proposal to the median finality, without and with it
-(`basalt-sim --load region-loss --cloud --hosts 100 --seconds 12 --seed 1`).
+(`basalt-sim --load region-loss --cloud --hosts 100 --seed 1`, one run each, of 14 and 12 s).
 
 ## On the reference network
 

@@ -36,7 +36,7 @@ From `basalt-sim --load region-loss --cloud --hosts 100 --seconds 12 --seed 1`, 
 | At the priority of witnesses, and the block's job waits for a running batch | 132 | 169 | 299 | 462 |
 | **At the lowest priority, and it waits for none** | 113 | 142 | 275 | 435 |
 
-The first version was a wrong guess: it moved the CPU time to the moment when the proposer's and the relays' machines send the proposal. The simulator's collectors are slower than its verification, so it cannot show the real network's gain.
+The simulator now charges a block's verification by its number of unverified certificates, and the first row still had a constant time. The first version was a wrong guess: it moved the CPU time to the moment when the proposer's and the relays' machines send the proposal. The simulator's collectors are slower than its verification, so it cannot show the real network's gain.
 
 | Not built | Reason |
 |---|---|
