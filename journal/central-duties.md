@@ -44,6 +44,7 @@ One set of machines, 25,000/s without a region, about 50 heights for each run. B
 | Chunks that were certified 100 ms before a proposal and are missing from it | 141 | 0, 1, 0 |
 | Proposers that read the median certificate over 80 ms late | 9 | 0, 3, 1 |
 | That delay in the 90th percentile height | 119 ms | 33, 22, 23 ms |
+| Most validators that a block lists as absent, of which 200 were stopped | 595 | 204, 208, 202 |
 
 The cost to the other threads of such a machine was not measured alone. In one of those 150 heights a proposal reached half of the voters 200 to 400 ms late. The proposer's machine was slow for its other validators too, but a burst that overflows the
 transmit queue sooner at the higher priority is not excluded.

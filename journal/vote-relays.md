@@ -15,7 +15,8 @@ On 48 hosts, a fifth of the cost for votes and certificates gave 301 instead of 
 Each region had `sqrt(validators / 8)` relays, drawn uniformly, instead of its second collector. A voter sent each vote to two relays of each region, and each pair got an equal part of the voters. A relay with two thirds of its voters' stake
 sent their shares to the region's other relays, which answered with theirs. Each aggregated a quorum, and sent the certificate to its own voters.
 
-One collector in each region worked as before, so faulty relays could only cost the gain, and no evidence of rollbacks was lost. Nobody could be banned for a forwarded share, so a relay gave up after 24 signature checks.
+One collector in each region worked as before, so liveness did not depend on relays, and no evidence of rollbacks was lost. Nobody could be banned for a forwarded share, so a relay gave up after 24 signature checks.
+A model that read the code found that one or two faulty voters of any stake could thus disable every relay without a ban. With the second collector gone, the network would then have been slower than before.
 
 ## Results
 
