@@ -24,21 +24,27 @@ const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(640);
 
 /// Keeps freed buffers of a witness's size at the peak load in the process, and returns larger ones to the
 /// kernel. Page faults are slow in a virtual machine (`journal/validator-cpu.md`), but each arena keeps its
-/// own peak, so all threads share four: see `journal/bug-copies-of-large-batches.md`.
+/// own peak, so all threads share a few: see `journal/bug-copies-of-large-batches.md`.
 #[allow(unsafe_code)]
-pub(crate) fn configure_allocator() {
+#[cfg_attr(not(all(target_os = "linux", target_env = "gnu")), allow(unused_variables))]
+pub(crate) fn configure_allocator(arena_count: i32) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
         const MMAP_THRESHOLD_BYTES: i32 = 4 << 20;
         const TRIM_THRESHOLD_BYTES: i32 = 8 << 20;
-        const ARENA_COUNT: i32 = 4;
         // SAFETY: `mallopt` takes only integers and locks the allocator while it changes them.
         unsafe {
-            libc::mallopt(libc::M_ARENA_MAX, ARENA_COUNT);
+            libc::mallopt(libc::M_ARENA_MAX, arena_count);
             libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
             libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
         }
     }
+}
+
+/// Returns one arena for each API thread, and at least four. With fewer, the threads of an observer wait
+/// for each other's allocations.
+pub(crate) fn choose_arena_count(api_thread_count: usize) -> i32 {
+    api_thread_count.max(4).try_into().unwrap_or(i32::MAX)
 }
 
 /// Decides when resident memory is worth a trim, which locks each arena for up to about 20 ms.
@@ -125,6 +131,11 @@ mod tests {
             }
         }
         indexes
+    }
+
+    #[test]
+    fn gives_each_api_thread_an_arena_and_a_validator_four() {
+        assert_eq!([1, 2, 32].map(choose_arena_count), [4, 4, 32]);
     }
 
     #[test]
