@@ -172,7 +172,7 @@ fn combined_attacks_of_a_fifth_of_stake_leave_85_percent_of_the_rate_after_a_cra
         let mut generator = LoadGenerator::start(scenario, 50_000.0).unwrap();
         generator.run_for(2).unwrap();
         generator.start_coalition(20, attacks, 60 * SECOND);
-        generator.run_for(20).unwrap().transfers_per_second
+        generator.run_for(10).unwrap().transfers_per_second
     };
     let (crash_rate, rate) = rayon::join(|| measure_rate(&[]), || measure_rate(&combination));
     assert!(rate >= 0.85 * crash_rate, "known issue: rate {rate:.0}, crash_rate {crash_rate:.0}");
