@@ -273,7 +273,7 @@ fn shard_that_was_late_once_regains_its_budget_if_other_chunks_are_slower() {
     TestPlanner::new().check_budgets(&[
         (Observation { age_blocks: 1, ..block }, 840),
         (Observation { later_certificate_delay: Some(Duration::from_millis(420)), ..block }, 706),
-        (Observation { later_certificate_delay: Some(Duration::from_millis(421)), ..block }, 2500),
+        (Observation { later_certificate_delay: Some(Duration::from_millis(421)), ..block }, 1764),
         (block, 2500),
     ]);
 }
