@@ -91,3 +91,8 @@ The cycle itself had another cause, proposers that read certificates too late. W
 
 The tail of single chunks. At 100,000/s without early chunks, the median chunk was certified 350 ms after its close, but the last one of a height often 600 to 1,300 ms into it. For a late chunk, half of the members
 had the witness after 190 ms and 90% after 460 ms, against 135 and 195 ms for a timely one. The last producer of a height closed up to 650 ms after the median one. No window of under 1 s covers that.
+
+## Tests
+
+The two tests of 0.5.0's early chunks went with them. `members_accept_an_early_delta_only_on_the_final_parent` covers what remains. Commit b920157b also doubled the 10 s of `combined_attacks_of_a_fifth_of_stake…`, because that
+expected failure then passed on its seed, although runs of 20 s reached only 67 and 71%. It has its 10 s again.
