@@ -11,7 +11,6 @@
 
 mod allowance;
 mod assembly;
-mod pull_quota;
 mod queue;
 mod relay;
 mod relay_history;
@@ -129,8 +128,7 @@ impl Dissemination {
         for (relay, index, routes) in routes::send_parts(environment, height, &parts, recipients) {
             self.uploads.insert((payload_id, index as u16, relay), routes);
         }
-        self.reserves
-            .insert(payload_id, Reserve::from_payload(height, parts, recipients.members.clone()));
+        self.reserves.insert(payload_id, Reserve::from_payload(parts, recipients.members.clone()));
     }
 
     /// Adds a part for this node as a member. Returns the parts by index, once, if they now decode.

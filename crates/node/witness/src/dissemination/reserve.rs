@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use basalt_types::{Bitmap, ValidatorId};
 
-use super::pull_quota::PullQuota;
 use super::routes::{Route, group_by_region};
 use crate::{ChunkHeight, Environment, Output, PartMessage, PartRoles, WitnessPart};
 
@@ -17,21 +16,15 @@ pub(super) struct Reserve {
     /// Those whose requests arrived before the first part. The producer uploads standby parts last.
     early_requesters: BTreeSet<ValidatorId>,
     served: BTreeSet<(ValidatorId, u16)>,
-    /// Only the producer has one.
-    quota: Option<PullQuota>,
+    /// The producer's limit of parts for each member. Faulty members could exhaust a shared limit.
+    max_served_count: Option<usize>,
 }
 
 impl Reserve {
     /// Returns the reserve of the producer of `parts`.
-    pub fn from_payload(
-        height: &ChunkHeight,
-        parts: Vec<Arc<WitnessPart>>,
-        members: Vec<ValidatorId>,
-    ) -> Self {
-        let manifest = &parts[0].manifest;
-        let regions = group_by_region(height, manifest.get_producer(height.duties()), &members);
-        let quota = PullQuota::new(manifest.layout, regions.into_values().collect());
-        Self { parts, members, quota: Some(quota), ..Self::default() }
+    pub fn from_payload(parts: Vec<Arc<WitnessPart>>, members: Vec<ValidatorId>) -> Self {
+        let data_part_count = usize::from(parts[0].manifest.layout.data_part_count);
+        Self { parts, members, max_served_count: Some(data_part_count), ..Self::default() }
     }
 
     /// Holds `part` as a standby for `members`.
@@ -81,28 +74,15 @@ impl Reserve {
         if !self.members.contains(&from) {
             return;
         }
-        let Some(quota) = &mut self.quota else {
-            return self.send_parts(environment, from, indexes, usize::MAX);
-        };
-        for (member, indexes, max_count) in quota.admit_request(from, indexes) {
-            self.send_parts(environment, member, &indexes, max_count);
-        }
-    }
-
-    /// Sends `member` the parts of `indexes`, until it has been served `max_count`.
-    fn send_parts(
-        &mut self,
-        environment: &mut Environment,
-        member: ValidatorId,
-        indexes: &Bitmap,
-        max_count: usize,
-    ) {
         for part in self.parts.iter().filter(|part| indexes.contains(part.index.into())) {
-            let served_count = self.served.range((member, 0)..=(member, u16::MAX)).count();
-            if served_count < max_count && self.served.insert((member, part.index)) {
+            let served_count = self.served.range((from, 0)..=(from, u16::MAX)).count();
+            if self.max_served_count.is_none_or(|max_count| served_count < max_count)
+                && self.served.insert((from, part.index))
+            {
                 let (part, roles) = (part.clone(), PartRoles::default());
-                environment.send([member], PartMessage::WitnessPart { part, roles });
-                environment.outputs.push(Output::PartResent { is_producer: self.quota.is_some() });
+                environment.send([from], PartMessage::WitnessPart { part, roles });
+                let is_producer = self.max_served_count.is_some();
+                environment.outputs.push(Output::PartResent { is_producer });
             }
         }
     }
