@@ -292,3 +292,43 @@ That takes honest latencies that differ widely, and affects neither proposers no
 every validator. Each survivor then validates every shard, and the network carried 19,000/s, as it does 6,600/s on 42 hosts. Drawing committees without absent validators would avoid that, but would let faulty proposers choose the members.
 
 With the documented command on b8ba027e and the carried timeouts, at 20% on seed 1, a crash left 19,400/s, `all-withholding` 8,700, `useless-endorsements` 20,100 and `withheld-certificates` 24,800. The other single attacks were not repeated.
+
+## Version 6: what each attack costs, and the most that defenses could gain
+
+`basalt-sim --load healthy --hosts 20 --rate 40000 --seconds 20 --coalition 20`, seeds 1 and 2. Each row takes attacks out of `all-withholding` on d0606d97.
+
+| The coalition | Transfers/s | Share |
+|---|---|---|
+| Crashes | 35,100; 33,500 | 100% |
+| Uses every attack | 18,000; 18,800 | 54% |
+| Makes no excess requests | 19,800; 21,300 | 60% |
+| Proposes honestly | 19,900; 21,300 | 60% |
+| Withholds no parts | 23,300; 22,700 | 67% |
+| Produces honestly | 22,600; 23,700 | 68% |
+| Endorses every chunk | 30,100; 28,900 | 86% |
+
+The last row suggested that recognizing intermittent endorsers would meet the target. It does not: that row gains from the coalition's endorsements, which no defense can obtain, and which a crash does not give either.
+
+| Defense, on a build with 19,000 and 20,200/s | Transfers/s | Growths, of 45 |
+|---|---|---|
+| A missed endorsement of a grown committee marks a member under load too | 18,400 | 45 |
+| A silent member stays so until it misses under 45% | 18,500 | 30 |
+| Both | 19,600 | 31 |
+| Silent from a miss rate of 55% instead of 86% | 19,000 | 34 |
+| First committees of 1.1 instead of 0.8 times the recent spare seats | 21,300; on c537f8e2, 19,800 and 21,200 against 21,300 and 23,500 | 31 |
+| A producer serves an eighth of a payload to each member, and all of it to two, or once half of a region asks | 17,700; 18,600 | 54 |
+
+None is kept. Fewer growths cost as many copies in longer committees. The quota hardly lowered the bytes between regions, probably because most payloads have few parts and the coalition often is half of a region's members.
+It is in the commit "Prototype a quota for the parts that members pull from a producer".
+
+**The target is out of reach of local defenses.** On c537f8e2:
+
+| The coalition | Stands for | Transfers/s | Share |
+|---|---|---|---|
+| Crashes | | 35,700; 36,700 | 100% |
+| Uses every attack | | 21,300; 23,500 | 62% |
+| Relays and requests honestly, and its endorsements are all useless | Perfect defenses against members and relays | 22,300; 25,900 | 67% |
+| Relays, requests and endorses honestly | | 30,200; 34,100 | 89% |
+
+A crashed validator is sent nothing, and a backup takes its turn. One that answers probes still gets a fifth of all copies, and wastes a fifth of the turns. With saturated hosts the turns alone leave 80%, unless its endorsements shorten the committees.
+Meeting 85% would take a rule that removes validators from the draws for what they fail to send, which faulty proposers could use against honest ones.
