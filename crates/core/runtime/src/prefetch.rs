@@ -109,11 +109,11 @@ impl SegmentBuilder {
             HashSet::from_iter(input.update.iter().flat_map(|one| one.transaction_hashes()));
         let candidates = (input.candidates.iter())
             .filter(|one| !self.has_transaction(&one.hash) && !executed.contains(&one.hash));
-        // A path ends where it joins one of those before it.
+        // A path ends where it joins the nearer of its two neighbors among those before it.
         let estimate_leaf_bytes = |selection: &Selection| {
             estimate_credit_bytes(
                 state.leaf_count(),
-                self.leaf_indexes.len() + selection.leaves.len(),
+                2 * (self.leaf_indexes.len() + selection.leaves.len()),
             )
         };
         let add_leaf = |selection: &mut Selection, account, depth: AccessDepth| {
