@@ -25,7 +25,7 @@
 //!   the excess. A late chunk counts as at the timeout.
 //! - It arrived within 100 ms: Shorter by the difference.
 //! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
-//! - The shard is hot: What its own certificate needs to arrive 250 ms into the height.
+//! - The shard is hot: What its own certificates need on average to arrive 250 ms into the height.
 //!
 //! A chunk is never sent before its parent is final and applied. An earlier one gains nothing (`journal/early-chunks.md`).
 
@@ -78,6 +78,8 @@ const LEAD_CONVERGENCE_GAIN: f64 = 0.03;
 const LEAD_TARGETS_MS: [u32; 2] = [100, 250];
 /// Certificates that arrive by this time into their height leave room for early segments.
 const EARLY_SEGMENT_MARGIN_MS: u32 = 400;
+/// The weight of one chunk in the latency that a hot shard's lead follows.
+const LATENCY_WEIGHT: f64 = 0.4;
 /// A single hot or slow shard does not move this percentile of a block's certificate times.
 const CERTIFICATE_PERCENTILE: usize = 90;
 
@@ -234,6 +236,9 @@ pub(crate) struct Planner {
     common_lead_time: Option<Duration>,
     /// The load latency of the shard's latest chunk.
     latency: Duration,
+    /// Its exponential average. A longer lead makes the next chunk smaller and faster, so a lead that
+    /// followed each chunk would alternate, and the longer one sets the slowest transfers' wait.
+    mean_latency: Option<Duration>,
     /// When the latest block was observed.
     observed_at: Option<Duration>,
     plan: Plan,
@@ -250,6 +255,7 @@ impl Planner {
             reported_operation_bytes: [None; 2],
             common_lead_time: None,
             latency: Duration::ZERO,
+            mean_latency: None,
             observed_at: None,
             plan: Plan {
                 byte_budget: config.max_chunk_bytes,
@@ -298,6 +304,11 @@ impl Planner {
         idle_time: Duration,
     ) {
         self.load.record_block(&observation);
+        if let Some(latency) = observation.reported_latency {
+            let mean = self.mean_latency.unwrap_or(latency);
+            self.mean_latency =
+                Some(mean.mul_f64(1.0 - LATENCY_WEIGHT) + latency.mul_f64(LATENCY_WEIGHT));
+        }
         self.latency = observation.reported_latency.unwrap_or(self.latency);
         let max_lead_time = timers.scale_ms(config.max_lead_ms.into());
         let lead_time = self.update_lead_time(timers, observation, max_lead_time).min(idle_time);
@@ -413,7 +424,10 @@ impl Planner {
         if observation.age_blocks > 0 {
             max_lead_time
         } else if self.load.is_hot() {
-            self.latency.saturating_sub(latest).clamp(common, max_lead_time)
+            self.mean_latency
+                .unwrap_or_default()
+                .saturating_sub(latest)
+                .clamp(common, max_lead_time)
         } else {
             common
         }

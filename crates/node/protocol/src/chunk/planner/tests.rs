@@ -319,6 +319,15 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
 }
 
 #[test]
+fn hot_lead_damps_latencies_that_alternate() {
+    let build_hot_block =
+        |latency_ms| Observation { mean_operation_count: 0, ..build_block(100, latency_ms) };
+    let steps = [(600, 350), (750, 410), (450, 326), (750, 396), (450, 317)];
+    TestPlanner::with_idle_time()
+        .check_leads(&steps.map(|(latency_ms, lead_ms)| (build_hot_block(latency_ms), lead_ms)));
+}
+
+#[test]
 fn hot_lead_is_between_the_common_lead_and_the_maximum() {
     for (latency_ms, expected_ms) in [(1, 200), (2000, 500)] {
         let block = Observation { mean_operation_count: 0, ..build_block(100, latency_ms) };
