@@ -251,7 +251,7 @@ impl Prefetcher {
     ) {
         self.is_blocked = false;
         let Some((bytes, parts)) = payload.filter(|_| !self.is_closed) else { return };
-        self.started_at.take_if(|_| is_truncated && super::planner::relative_load::is_enabled());
+        self.started_at.take_if(|_| is_truncated);
         self.sent.builder = builder.into();
         self.sent.started_at.get_or_insert(context.timers.now());
         self.sent.next_relay_index += parts.len() as u16;

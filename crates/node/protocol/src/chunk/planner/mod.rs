@@ -30,7 +30,7 @@
 //! A chunk is never sent before its parent is final and applied. An earlier one gains nothing (`journal/early-chunks.md`).
 
 mod budget;
-pub(super) mod relative_load;
+mod relative_load;
 #[cfg(test)]
 mod tests;
 

@@ -14,12 +14,6 @@ const MIN_HOT_FACTOR: f64 = 1.4;
 /// The weight of the latest block in the averages.
 const BLOCK_WEIGHT: f64 = 0.125;
 
-pub(crate) fn is_enabled() -> bool {
-    static IS_ENABLED: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("BASALT_TRY_NO_HOT").is_none());
-    *IS_ENABLED
-}
-
 #[derive(Clone, Default)]
 pub(super) struct RelativeLoad {
     /// The exponential average of the shard's operations in a block.
@@ -31,7 +25,7 @@ pub(super) struct RelativeLoad {
 
 impl RelativeLoad {
     pub fn is_hot(&self) -> bool {
-        self.is_hot && is_enabled()
+        self.is_hot
     }
 
     pub fn record_block(&mut self, observation: &Observation) {
