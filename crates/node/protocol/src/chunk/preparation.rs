@@ -112,7 +112,9 @@ pub(super) fn start_build(
     let Audience { recipients, allowance } = encoder.build_audience(height, recipients);
     let max_bytes =
         allowance.get_max_prefetched_bytes(segments.next_relay_index, segments.count_bytes());
-    let usual_budget = source.planner().plan().byte_budget.min(max_bytes);
+    // Only a hot shard expects larger chunks after a reduced one. Another may be limited by its links.
+    let usual_budget =
+        plan.max_closing_bytes.map_or(0, |_| source.planner().plan().byte_budget.min(max_bytes));
     let max_bytes = plan
         .max_closing_bytes
         .map_or(max_bytes, |bytes| max_bytes.min(segments.count_bytes() + bytes));
