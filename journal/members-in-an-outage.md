@@ -91,10 +91,11 @@ On the real machines, the last certificate came 326 instead of 305 ms after the 
 |---|---|---|
 | A region, 25,000/s | 2.70 s with the onset | The first six seconds had 3.0 to 4.2 s. The first height needed a second round, and five chunks of the third were late |
 | A region, 50,000/s | About 33,000/s finalized before these changes, with a median of 69 members | Capacity. The fewest members would carry about 39,000/s (calculated) |
+| The same afterwards, on faster machines with a profile-guided build | A p99 of 14.4 s, with a growing backlog and 70% of the chunks | The median machine was 70% busy, and a certificate took 700 to 1,100 ms. Growth and skipped members keep the median at about 70 members instead of 62 |
 | Power loss, 50,000/s | Simulated: 3.8 to 5.0 s | The onset. Committees that lose members after their probes grow at about 350 ms, and are certified up to 100 ms too late. Doubled chunks follow |
 | `mixed-stragglers`, 45,000/s | Simulated: 5.4 s, against 5.2 s before | Hosts with slow disks or lossy links answer probes, but endorse 400 to 800 ms late, so up to two thirds of the committees grow. Leaving them out [costs as much](slow-members.md#what-an-oracle-gains) |
 
-`lossy-regions` at 50,000/s has 1.8 s in the simulator. A one-way cut was not measured.
+`lossy-regions` at 50,000/s has 1.8 s in the simulator. A one-way cut was not measured, and neither were these three faults on real machines.
 
 ## Tests
 
