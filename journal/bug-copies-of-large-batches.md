@@ -29,7 +29,7 @@
 
 The first guess, that large chunks fill the arenas, was wrong: the relay allowance already limits them here. The threshold alone was the second choice, because
 a preempted background thread can hold a shared arena's lock against the event loop. It passed the payments, but `largest-approvals` with 16 connections still aborted in 3 of 3 runs: each further thread that got a large job
-added its peak. With both settings that case peaked at 300 MB. `operation-costs.md` has the effect on plain transfers. An observer with many API threads shares the same four arenas, which was not measured.
+added its peak. With both settings that case peaked at 300 MB. `operation-costs.md` has the effect on plain transfers. The threshold has since returned to 4 MiB, and observers have more arenas: see `validator-cpu.md`.
 
 **Tests.** `validator_survives_floods_of_the_largest_payments_within_its_memory` was expected to fail, and now passes with a flood of 30 s. The abuse test's batches are now filled to just below
 4 MiB, where two of four had exceeded it and were refused. `largest-approvals` has 16 connections again, and `largest-legs` is new. Unit tests: `large_transactions_fill_the_pool_by_their_memory`,

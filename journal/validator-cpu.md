@@ -3,7 +3,7 @@
 ## Problem
 
 On the reference network the slowest tenth of the machines sets the capacity, so CPU time counts although the median machine is a third idle. These are ms per machine and second, of 4,000, from whole-machine
-profiles of d0606d97. A range covers two typical machines. They are Zen 3 cores **without AVX-512 IFMA**, unlike the machine on which the earlier local profiles were taken.
+profiles of d0606d97. A range covers two typical machines. That set had **no AVX-512 IFMA**, unlike the local machine and the next set.
 
 | Work | 25,000/s | 100,000/s offered, 77,000/s final | Limit at that rate |
 |---|---|---|---|
@@ -25,12 +25,16 @@ Each variant ran on half of the validators for 20 s, and then on the other half.
 
 | Change, alone | Gain | Cost |
 |---|---|---|
-| [A profile-guided build](profile-guided-build.md) | Local: 12% of the process, and 17% of its network thread | A second way to build |
+| [A profile-guided build](profile-guided-build.md) | Local: 12% of the process, and 14 to 17% of its network thread | A second way to build |
 | The sum of a batch copies each bucket's first term, skips empty buckets, and gives the randomizers' 65 bits their own window width | The sum takes 0.78, 0.83, 0.84 and 0.86 of its time for 20, 130, 390 and 1,500 signatures. That is about 45 ms of a machine (calculated) | 40 more lines of our own point arithmetic. The addition formulas are unchanged |
 | A table of 65,536 square roots | A hint for a verified signature takes 1.2 instead of 8.6 µs. A producer computed each twice, once of them between the close of its chunk and its first part: 12 ms for 1,560 transfers | 2 MiB without IFMA. Batches below 20 signatures do not fill it |
 | One signature is verified without the batch equation | 43 instead of 53 µs, on the event loop | None |
 | With IFMA, batches of 65 to 255 signatures are divided | 128 signatures take 5.5 instead of 14.6 µs each with a threshold of 1 MiB, and 4.6 instead of 5.3 with one of 16. commonware builds 11 kB of tables for each | None |
-| Buffers below 4 MiB stay in the process, as in 0.5.0, instead of below 1 MiB | Local, with witnesses of up to 1.1 MB: 524 instead of 876 page faults a second, and 0.8% of the process, within the noise. On the reference network, zeroing pages for validation took 42 to 46 ms | 3 MB. The floods of the largest payments peak at 352 to 357 MB instead of 305 to 344, under a cap of about 480. With 8 and 16 MiB one peaked at 409 and 430 |
+| Buffers below 4 MiB stay in the process, as in 0.5.0, instead of below 1 MiB | Local, with witnesses of up to 1.1 MB: 524 instead of 876 page faults a second, and 0.8% of the process, within the noise. On the reference network, zeroing pages for validation took 42 to 46 ms | 3 MB. The floods of the largest payments peak at 352 to 357 MB instead of 305 to 344, under a cap of about 480. With 8 and 16 MiB, one run each peaked at 409 and 430 |
+| An observer has an arena for each API thread, instead of four in all | 15,000 clients of one gateway on 32 idle cores, three alternating runs: 207 to 208 instead of 371 to 381 µs of its time for a transfer, and a credit p99 of 1,288 to 1,315 instead of 1,537 to 1,627 ms | The gateway grows by 653 to 666 instead of 446 MiB. Validators keep four arenas |
+
+**Together,** without the profile-guided build, on 32 cores without IFMA: `scripts/benchmark --accounts 1000000 --set network.transport=quic --rate 40000 --seconds 25` took 592, 601 and 573 s of user time instead of 673, 663 and 619,
+and 90, 93 and 77 s of system time instead of 160, 102 and 85. The host was contended, and two runs of d0606d97 and one of the changes fell behind, which costs time of its own. The pair in which both kept up differs by 8%.
 
 An entry of the table of roots is checked like a hint from a witness, so a client that grinds colliding keys only restores the earlier cost. The alternative was a hint in each `VerifiedTransaction`. It would never miss, but
 costs 64 bytes of each pool's budget for every signature, and a path from the verifier through the mempool.
