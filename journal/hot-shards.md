@@ -42,7 +42,7 @@ A temporary patch divided those limits by 32, charged builds by their size, and 
 | A segment has at most 786 kB, and one left every 200 ms | One or two segments in a block, and deltas of 2 to 4 MB | The next one follows a truncated one at once |
 | Segments waited for the previous certificate | With a lead of 500 ms, 100 to 300 ms remained for 3.4 MB | A hot shard starts with the previous body, while certificates arrive within 400 ms |
 | The load latency includes time for segments | Budgets of 2.5 to 3.2 MB, although certificates had 500 ms to spare | A hot chunk that meets the target permits a quarter more |
-| The budget of prefetched chunks applied to one without segments | 7.6 MB at once after a slow predecessor, which no block included | At most a third of `max_chunk_bytes` beyond the segments |
+| The budget of prefetched chunks applied to one without segments | 7.6 MB at once after a slow predecessor, which no block included | At most 2.8 MB beyond the segments |
 | Each late chunk had a competitor after 8 blocks | Half a chunk wasted in every cycle, and a falling budget | [Own entry](bug-competitors-of-a-hot-shard.md) |
 | A reduced chunk declared the credit window | It fell from 12,288 to 800, and no source had a grant for three blocks. The chunk itself had 28 transfers beside 199 credits (weighted) | On a hot shard, the window and the transactions' reserve follow the usual budget. A shard that carries 4,096 credits in a chunk is never overloaded |
 | A whole witness for a few members used all remaining relays | Found by reading: a growth then goes directly, to two members | Such a payload takes at most half, in larger parts |
@@ -81,6 +81,7 @@ RESULTS
 - A budget that returns to the largest recent chunk after each chunk that is one block late stayed at 6 MB, where chunks missed their second block.
 - An allowance of 16 MiB in version 6 was written and dropped. With the traced 44 members, relays already forward 14.8 MB.
 - Keeping the first members of large segments showed no effect.
+- That limit of 2.8 MB at first was a third of `max_chunk_bytes`. A model that tested real nodes with a setting of 150 kB, whose chunks have no segments, found a hot shard at 141 instead of 248 transfers/s.
 - The usual budget at first applied to every shard. A throttled one then carried 531 instead of 542 kB in 12 blocks (five seeds), and fell below its test's limit on one. Its budget still overshoots by half every five blocks on some seeds.
 - The first simulations flattered segments: equal accounts have equal subtrees, so a delta copied hashes that no segment had.
 - **Members as relays,** on paper. They would save 4 of 50 copies, or 7% of all bytes. But relays are spread evenly over the machines and members are a random draw, so the busiest tenth would send about a quarter more.

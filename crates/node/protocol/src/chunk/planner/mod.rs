@@ -60,9 +60,9 @@ const TIMELY_RATIO: f64 = 2.0;
 const LOADED_DIVISOR: usize = 8;
 /// A chunk that competes with an announced one has the budget divided by this.
 pub(super) const COMPETING_BUDGET_DIVISOR: usize = 2;
-/// The budget of a hot shard is measured with segments. Without them, over `max_chunk_bytes` divided by
-/// this would miss the second block too.
-const CLOSING_SHARE_DIVISOR: usize = 3;
+/// The budget of a hot shard is measured with segments. Without them, a larger payload would miss the
+/// second block too.
+const MAX_CLOSING_BYTES: usize = (8 << 20) / 3;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
 const INITIAL_OPERATION_BYTES: f64 = 300.0;
 const MIN_SAMPLE_OPERATIONS: usize = 16;
@@ -334,8 +334,7 @@ impl Planner {
         let queueing_time = self.latency.saturating_sub(timers.scale_ms(FIXED_LATENCY_MS));
         self.plan = Plan {
             byte_budget,
-            max_closing_bytes: (self.load.is_hot() && config.prefetch)
-                .then_some(config.max_chunk_bytes / CLOSING_SHARE_DIVISOR),
+            max_closing_bytes: (self.load.is_hot() && config.prefetch).then_some(MAX_CLOSING_BYTES),
             lead_time,
             timely_ratio: timers.scale_ms(SHORT_CYCLE_LATENCY_MS).div_duration_f64(self.latency),
             is_congested: self.congested_blocks > 0 && !self.load.is_hot(),

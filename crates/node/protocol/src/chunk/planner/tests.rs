@@ -395,6 +395,14 @@ fn segments_start_early_only_on_a_hot_shard_whose_block_has_early_certificates()
 }
 
 #[test]
+fn hot_shard_may_close_a_whole_chunk_of_a_small_configured_size() {
+    let mut test = TestPlanner::new();
+    test.config.max_chunk_bytes = 150_000;
+    let plan = test.observe_block(build_uneven_block(4.0));
+    assert!(plan.max_closing_bytes >= Some(plan.byte_budget), "{plan:?}");
+}
+
+#[test]
 fn few_operations_in_an_idle_network_are_not_hot() {
     let block = Observation { mean_operation_count: 0, ..build_block(MIN_SAMPLE_OPERATIONS, 500) };
     TestPlanner::with_idle_time().check_leads(&[(block, 200)]);
