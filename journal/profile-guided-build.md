@@ -26,7 +26,7 @@ the profile's 24,816 function names occurred in it, against 13,671 in a matching
 | Option | Verdict |
 |---|---|
 | A script that builds, trains and builds again | Chosen. It needs `llvm-profdata` and twice the time, so `cargo install` and the Dockerfile stay as they are |
-| A committed profile, and `-Cprofile-use` for all builds | No. It is 6 MB for one compiler version, decays with each commit, fails silently as above, and stable cargo cannot limit the flag to release builds |
+| A committed profile, and `-Cprofile-use` for all builds | No. It is 6 to 9 MB for one compiler version, decays with each commit, fails silently as above, and stable cargo cannot limit the flag to release builds |
 | Fat LTO with one codegen unit | Not repeated. It [gained 4%](time-budget.md#questions-for-a-run-on-a-quarter-of-the-network) of the network thread, for builds of 15 minutes |
 
 **The hazard** is code for another CPU. A machine with IFMA never runs the portable signature code or the AVX2 hashing, and LLVM optimizes a function with a count of 0 for size. `llvm-profdata merge --sparse` omits such
