@@ -73,7 +73,20 @@ The last row saves more, but on the critical path it adds 9%. A chunk of 400 tra
 | The limit beyond segments, the window, and the first members kept for large segments | | 9.5, 4.3, 2.7 |
 | **Early segments only with spare capacity; the milder budget rule; omitted hashes; members as before** | | 6.7, 3.2, 3.8 |
 
-RESULTS
+On 6e67c5fe and its successors, a temporary switch turned off the hot state and the bursts, and with them the early start, the budget rule and the limit beyond segments. Simulations had 20 s and seeds 1 to 3.
+
+| Credit p99, s | Without | With |
+|---|---|---|
+| Simulator, 40,000/s, hot shard at 6,700/s | 4.3, 3.7, 3.9 | 2.4, 2.6, 2.1, for 10 to 14% more bytes |
+| Simulator, `uneven` at 60,000/s, saturated | 8.6, 11.0, 7.5 | 6.5, 8.2, 5.5 |
+| **Reference network,** `uneven` at 70,000/s, one run each | 2.53; 2 of 120 hot chunks late | 2.64; none late |
+
+**The real run is a tie.** Its hot shards had 3,300/s and were not the limit, and the run without the rules also differed in vote relays and spare seats. The rules stay for the higher loads, which only the simulator has shown.
+The refused delta, the competitors and the window were not measured by themselves, beyond their tests. That run showed two faults of the new code:
+
+- The lead of a hot shard followed its latest chunk, so chunks of 2,700 and 3,900 transfers alternated, and a typical second had a p99 of 2.05 instead of 1.95 s. It now follows an average. In the simulator its range
+  fell from 200-500 to 200-440 ms, and the p99 from 1.99 to 1.96 s on two seeds.
+- At 25,000/s, deltas had 124 instead of 108 kB. The new estimate of a segment was a tenth too high, so the only segment probably left too soon. Neither correction has run on machines yet.
 
 ## What failed
 
@@ -88,9 +101,16 @@ RESULTS
 
 ## What stands in the way
 
-STANDS
+**The target is missed at 100,000/s, and met at 70,000/s** with a p99 of 2.5 to 2.6 s. The higher rate has not run on the new code.
+
+The cause is the capacity of the whole network. A cold transfer has 808 bytes where a skewed one has 625, so 100,000/s of `uneven` equal 129,000 skewed transfers/s. The same machines had a p99 of 4.2 s at 100,000 skewed ones.
+At least 722 bytes of a typical cold transfer are hashes, keys and a signature, so only fewer copies or cheaper packets can close the gap.
+
+A hot shard by itself ends at about 6,100 incoming credits/s in the two-block cycle, because its inbox of 24,576 must hold four blocks, and at about 6,500 cold transfers/s under 8 MiB (both calculated).
 
 ## Tests
 
 `hot_shards.rs` of the simulator, the planner's tests of hot shards, `a_chunk_below_the_usual_budget_keeps_the_credit_window_and_prefers_transactions`,
 `largest_witness_for_few_members_leaves_relays_for_both_growths` and `segments_that_expect_later_leaves_send_fewer_unused_hashes`. The four simulations fail without their rules.
+
+The first versions of two of them did not, and a third failed on seed 4. Its delta has about 0.35 of the witness with bursts and 0.55 without, so its limit went from a third to a half. The planner's test of a hot lead now has its boundary at twice the mean.
