@@ -44,7 +44,7 @@ A temporary patch divided those limits by 32, charged builds by their size, and 
 | The load latency includes time for segments | Budgets of 2.5 to 3.2 MB, although certificates had 500 ms to spare | A hot chunk that meets the target permits a quarter more |
 | The budget of prefetched chunks applied to one without segments | 7.6 MB at once after a slow predecessor, which no block included | At most 2.8 MB beyond the segments |
 | Each late chunk had a competitor after 8 blocks | Half a chunk wasted in every cycle, and a falling budget | [Own entry](bug-competitors-of-a-hot-shard.md) |
-| A reduced chunk declared the credit window | It fell from 12,288 to 800, and no source had a grant for three blocks. The chunk itself had 28 transfers beside 199 credits (weighted) | On a hot shard, the window and the transactions' reserve follow the usual budget. A shard that carries 4,096 credits in a chunk is never overloaded |
+| A reduced chunk declared the credit window | It fell from 12,288 to 800, and no source had a grant for three blocks. The chunk itself had only 28 of 165 waiting transfers (weighted), because credits came first | On a hot shard, the window and the transactions' reserve follow the usual budget. A shard that carries 4,096 credits in a chunk is never overloaded |
 | A whole witness for a few members used all remaining relays | Found by reading: a growth then goes directly, to two members | Such a payload takes at most half, in larger parts |
 
 No validity rule, message or relay limit changed.
@@ -106,7 +106,7 @@ The refused delta, the competitors and the window were not measured by themselve
 The cause is the capacity of the whole network. A cold transfer has 808 bytes where a skewed one has 625, so 100,000/s of `uneven` equal 129,000 skewed transfers/s. The same machines had a p99 of 4.2 s at 100,000 skewed ones.
 At least 722 bytes of a typical cold transfer are hashes, keys and a signature, so only fewer copies or cheaper packets can close the gap.
 
-A hot shard by itself ends at about 6,100 incoming credits/s in the two-block cycle, because its inbox of 24,576 must hold four blocks, and at about 6,500 cold transfers/s under 8 MiB (both calculated).
+A hot shard by itself ends at about 6,100 incoming credits/s in the two-block cycle, because its inbox of 24,576 must hold four blocks, and at 6,100 to 6,700 cold transfers/s under 8 MiB (both calculated).
 
 ## Tests
 
