@@ -318,4 +318,4 @@ limit of 40,000/s. So any change of the protocol made one of them fail on some s
 | Rate | 50,000/s; 40,000/s on slow links | A mean of 60,000/s; of 40,000/s |
 | Heights within an included chunk | 97% | 98% of all runs |
 | Largest over smallest size | 2 | A mean of 1.9 |
-| Gaps of three blocks | None | None in any run on slow links. **At most three in the four runs on saturated hosts, which is weaker** |
+| Gaps of three blocks | None | None in any run. A first version allowed three in the four runs on saturated hosts. A model that reviewed it restored the limit, which all 20 runs of seeds 1 to 5 met |

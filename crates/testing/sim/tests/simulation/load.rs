@@ -144,9 +144,9 @@ fn measure_overload(
     })
 }
 
-/// Checks the limits that hold for several runs together, and returns their long gaps. The end of a
-/// single run's interval alone moves its rate by a tenth.
-fn check_overload(overload @ (_, _, min_rate, _): Overload) -> Result<usize, Violation> {
+/// Checks several runs, of which none may have a long gap. The end of a single run's interval alone
+/// moves its rate by a tenth.
+fn check_overload(overload @ (_, _, min_rate, _): Overload) -> TestResult {
     let results =
         list_seeds(OVERLOAD_RUN_COUNT).into_par_iter().map(|seed| measure_overload(seed, overload));
     let results: Vec<_> = results.collect::<Result<_, _>>()?;
@@ -157,20 +157,19 @@ fn check_overload(overload @ (_, _, min_rate, _): Overload) -> Result<usize, Vio
     assert!(compute_mean(|result| result.transfers_per_second) > min_rate);
     assert!(compute_mean(|result| result.useful_share) > 0.98);
     assert!(compute_mean(|result| result.size_ratio) < 1.9);
-    Ok(results.iter().map(|result| result.long_gap_count).sum())
+    assert!(results.iter().all(|result| result.long_gap_count == 0));
+    Ok(())
 }
 
-/// Saturated hosts lose about one chunk in 1,000. Budgets that overshoot together lose those of many shards.
+/// Budgets that overshoot together lose the chunks of many shards.
 #[test]
 fn overloaded_hosts_give_steady_blocks_and_lose_few_chunks() -> TestResult {
-    assert!(check_overload(CPU_OVERLOAD)? < OVERLOAD_RUN_COUNT as usize);
-    Ok(())
+    check_overload(CPU_OVERLOAD)
 }
 
 #[test]
 fn overloaded_links_give_steady_blocks_and_lose_no_chunk() -> TestResult {
-    assert_eq!(check_overload(LINK_OVERLOAD)?, 0);
-    Ok(())
+    check_overload(LINK_OVERLOAD)
 }
 
 /// Only a load that one block's cycle cannot carry may make full and empty blocks alternate.
