@@ -332,3 +332,6 @@ It is in the commit "Prototype a quota for the parts that members pull from a pr
 
 A crashed validator is sent nothing, and a backup takes its turn. One that answers probes still gets a fifth of all copies, and wastes a fifth of the turns. With saturated hosts the turns alone leave 80%, unless its endorsements shorten the committees.
 Meeting 85% would take a rule that removes validators from the draws for what they fail to send, which faulty proposers could use against honest ones.
+
+**The expected failure had stopped showing this.** It measured 10 s of seed 1, in which the crash's onset left 38,000/s and the attacks 33,000/s, or 87%. The next 10 s had 55,100 and 20,700/s.
+It now sums 20 s of seeds 1 to 3, which leave 58, 58 and 74%, or 63% together. Its limit and its attacks are unchanged.

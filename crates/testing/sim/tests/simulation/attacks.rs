@@ -155,8 +155,8 @@ fn producer_copies_the_parts_that_relays_refuse() -> TestResult {
 #[test]
 #[should_panic(expected = "known issue")]
 fn combined_attacks_of_a_fifth_of_stake_leave_85_percent_of_the_rate_after_a_crash() {
-    // The share on so few hosts depends on the draw of proposers, so the seed is fixed.
-    const SEED: u64 = 1;
+    // The share on so few hosts depends on the draws, so the seeds are fixed and their rates are summed.
+    const SEEDS: [u64; 3] = [1, 2, 3];
     let combination = [
         Attack::IntermittentEndorsements,
         Attack::ExcessRequests,
@@ -167,13 +167,18 @@ fn combined_attacks_of_a_fifth_of_stake_leave_85_percent_of_the_rate_after_a_cra
         Attack::EmptyProposals,
         Attack::FalseReports,
     ];
-    let measure_rate = |attacks: &[Attack]| {
-        let scenario = Scenario::from_reference_hosts(SEED, 10);
+    let measure_rate = |seed, attacks: &[Attack]| {
+        let scenario = Scenario::from_reference_hosts(seed, 10);
         let mut generator = LoadGenerator::start(scenario, 50_000.0).unwrap();
         generator.run_for(2).unwrap();
         generator.start_coalition(20, attacks, 60 * SECOND);
-        generator.run_for(10).unwrap().transfers_per_second
+        generator.run_for(20).unwrap().transfers_per_second
     };
-    let (crash_rate, rate) = rayon::join(|| measure_rate(&[]), || measure_rate(&combination));
+    let sum_rates = |attacks: &[Attack]| -> f64 {
+        let rates: Vec<f64> =
+            SEEDS.into_par_iter().map(|seed| measure_rate(seed, attacks)).collect();
+        rates.iter().sum()
+    };
+    let (crash_rate, rate) = rayon::join(|| sum_rates(&[]), || sum_rates(&combination));
     assert!(rate >= 0.85 * crash_rate, "known issue: rate {rate:.0}, crash_rate {crash_rate:.0}");
 }
