@@ -65,10 +65,11 @@ One set of machines, all with AVX-512. Their hosts took 4 to 8% of the CPU time.
 | 6e67c5fe | 1.18, 1.89 | 1.73, 4.21; 2.4% | 1.41, 2.64 | 1.55, 2.70; 0.15% |
 | That without chunks on the parent's proposal | 1.18, 1.73 | 1.62, 3.39; 1.3% | | 1.55, 2.70; 0.5% |
 | That commit without vote relays, rules for hot shards and optional spare seats | 1.15, 1.69 | | 1.46, 2.53 | 1.50, 3.05; 0.6% |
-| That commit, profile-guided from an older commit's training run | 1.16, 1.70 | 1.74, 3.63; 0.7% | | |
+| 6e67c5fe again, in a build whose profile did not apply | 1.16, 1.70 | 1.74, 3.63; 0.7% | | |
 
-**None of the five variants showed a gain,** although the simulator or one machine had predicted most of them. From the proposal to finality took 284 and 398 ms with vote relays, healthy and without a region, and 275 and 388 ms without them.
-The profile-guided build used 2,632 instead of 2,672 ms of a machine's second at 100,000/s. The gain over the first row therefore comes from the remaining changes, which this run does not separate.
+**None of the four variants showed a gain,** although the simulator had predicted most of them. The last row shows the noise: two runs of one commit differ by 0.2 s at 25,000/s, and by 0.6 s at 100,000/s.
+From the proposal to finality took 284 and 398 ms with vote relays, healthy and without a region, and 275 and 388 ms without them.
+The last build was meant to be [profile-guided](profile-guided-build.md), but its symbols did not match the profile. The gain over the first row therefore comes from the remaining changes, which this run does not separate.
 
 On the last build, 200,000/s for a minute finalized 102,800/s. At 25,000/s after that, the p99 fell from 16.8 s to under 2 s in 12 s. Without a region, 50,000/s had 4.3 s and 14.4 s.
 
