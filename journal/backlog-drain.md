@@ -87,4 +87,4 @@ A lower target that applies only after any shard's chunk was two blocks late is 
 Eight validators with two shards shared two cores, with a release build of 8e9ea9f0. They carried 6,000/s on 1.5 cores. After a halt of 30 s they used both cores, finalized 3,260/s, refused 30,600/s and had 510,000 transfers pending two minutes later (one run).
 Without any halt, 10,000/s offered gave 4,200/s, while 8,000/s was carried. So overload still halves the rate where CPU time is the limit. The cause was not examined, and the expected failure in the simulator shows only a slow drain.
 
-With [a measured backlog](measured-backlog.md) and the other changes of 0.6.0, `halt_drains_within…` passes on its five seeds and is a normal test. Which change did that was not isolated, and it covers only the first 8 s.
+`halt_drains_within…` passed on its five seeds while chunks were [built on their parent's proposal](early-chunks.md). Without those it fails again, so it remains an expected failure.
