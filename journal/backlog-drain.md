@@ -88,3 +88,16 @@ Eight validators with two shards shared two cores, with a release build of 8e9ea
 Without any halt, 10,000/s offered gave 4,200/s, while 8,000/s was carried. So overload still halves the rate where CPU time is the limit. The cause was not examined, and the expected failure in the simulator shows only a slow drain.
 
 `halt_drains_within…` passed on its five seeds while chunks were [built on their parent's proposal](early-chunks.md). Without those it fails again, so it remains an expected failure.
+
+**[A measured backlog](measured-backlog.md) does not fix it.** On an idle machine, eight validators shared two cores, and halted for 30 s. The figures are for 13 to 63 s after the halt, from one run each of d0606d97 and of it with those changes:
+
+| Offered/s | CPU µs of a transfer before the halt | Finalized/s before, with them | CPU µs before, with them |
+|---|---|---|---|
+| 6,000 | 213 to 269 | 7,650, 6,530 | 231, 269 |
+| 7,500 | 211 to 214 | 5,830, 6,050 | 286, 287 |
+| 9,000 | 221 to 224 | 7,470, 3,780 | 238, 434 |
+
+The later code may be worse here. Its three networks ran together while the host withheld 9 s of CPU time, against 0.2 s. In five of the six runs, over three quarters of the refusals were `overloaded` from the verifier, 4 to 7 for each
+finalized transfer. Those have no record, so their retries have no order and no longer `Retry-After`, and the pool's limits hardly apply. Giving them both is untried. In the sixth, the shards stalled repeatedly, for an unknown cause.
+
+`halt_drains_within…` passed on its five seeds while chunks were built on their parent's proposal, and is an expected failure again without that.

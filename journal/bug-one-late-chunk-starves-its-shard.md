@@ -15,6 +15,9 @@ Release 0.5.0 has the same rule. The first run's output is gone, so it is not kn
 **Tests.** `one_late_chunk_does_not_starve_its_shard_while_all_witnesses_are_slow` in the simulator, where the budget was 33 kB instead of 845 kB without the fix, and
 `shard_that_was_late_once_regains_its_budget_if_other_chunks_are_slower`.
 
+On 64 real validators at 46,000/s, one validator was paused three times for 1.2 s, to cause a late chunk. That worked in one run of each version. Without the fix, 99.5% of the chunks were included, the lowest budget fell
+from 2.6 to 0.3 MB, and the p99 was 13.7 s with 85,047 refusals. With it and the mempool's changes, 99.8% were included, the lowest budget was 2.3 MB, and the p99 was 1.8 s without a refusal.
+
 **Wrong guesses.** The mempool's new limits were the suspects, and two of them had lesser faults, which are fixed:
 
 - One pause of a process set the verifier's queue to its minimum of 256 transfers. After a pause of 3 s, eight validators refused 2,982 operations, and those of 0.5.0 none (one run each, without the causes).

@@ -65,6 +65,22 @@ of this page. The costs are for each finalized transfer in the last 18 s of the 
 | p99 of the 25,000/s | Nearly all unfinished after 25 s | 8.5, 7.8, 5.6 s |
 | Seconds until its p99 was below 2 s | Over 20 | 8, 6, 8 |
 
+A second series offered 55,000/s, which is about the capacity, and then 2.5 times that for 22 s. It also has the [planner's fix](bug-one-late-chunk-starves-its-shard.md). Overload is measured from its 10th second, while the first backlog still drains.
+A third pair lost a fifth and a third of its CPU time to the host, and carried neither load.
+
+| | Before | After |
+|---|---|---|
+| At 55,000/s: CPU µs and kB | 446, 446; 8.4, 8.5 | 446, 434; 8.5, 8.6 |
+| At 137,000/s: finalized/s | 31,800, 42,700 | 39,900, 58,400 |
+| CPU µs and kB | 713, 549; 10.4, 9.3 | 538, 350; 9.9, 7.4 |
+
+So a transfer costs no more in a settled overload than at the capacity, where prefetch and smaller chunks cost as much as the refusals. In the worse run, shards stalled after the onset.
+
+## The reference network
+
+One run of a profile-guided build of 6e67c5fe, with other changes and on other machines than the 28 s. The overload finalized 102,800/s. The 25,000/s after it had a p99 of 10.7 s over 30 s, and each second's p99
+was below 2 s from the 13th on. **That misses the 10 blocks by two.** The first second had 16.8 s. Its cause was not traced; in the simulator it is the slowest shard and the clients' backoff.
+
 ## What stands in the way of the rate under overload
 
 On the reference network, admission is a small part. In a run of d0606d97 that finalized 69,000 of 200,000/s, the median machine was 63% busy. Of its 2,470 ms a second, the two lanes that only overload fills
