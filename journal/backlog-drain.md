@@ -99,5 +99,3 @@ Without any halt, 10,000/s offered gave 4,200/s, while 8,000/s was carried. So o
 
 The later code may be worse here. Its three networks ran together while the host withheld 9 s of CPU time, against 0.2 s. In five of the six runs, over three quarters of the refusals were `overloaded` from the verifier, 4 to 7 for each
 finalized transfer. Those have no record, so their retries have no order and no longer `Retry-After`, and the pool's limits hardly apply. Giving them both is untried. In the sixth, the shards stalled repeatedly, for an unknown cause.
-
-`halt_drains_within…` passed on its five seeds while chunks were built on their parent's proposal, and is an expected failure again without that.
