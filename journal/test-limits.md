@@ -319,3 +319,8 @@ limit of 40,000/s. So any change of the protocol made one of them fail on some s
 | Heights within an included chunk | 97% | 98% of all runs |
 | Largest over smallest size | 2 | A mean of 1.9 |
 | Gaps of three blocks | None | None in any run. A first version allowed three in the four runs on saturated hosts. A model that reviewed it restored the limit, which all 20 runs of seeds 1 to 5 met |
+
+## A set-up that relied on a transfer's timing
+
+`replica_with_an_empty_disk_fetches_old_chunks_whose_credits_are_pending` needs a credit for a stopped shard. On seed 1, its sparse workload then had none in the four blocks before the shard counted as stalled.
+It now stops the shard once a batch is in its inbox. Its assertions are unchanged, and it passes on seeds 1 to 16.

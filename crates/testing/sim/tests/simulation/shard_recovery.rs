@@ -528,6 +528,10 @@ fn replica_with_an_empty_disk_fetches_old_chunks_whose_credits_are_pending() -> 
     let mut scenario = Scenario::new(get_seed(), 16, 4);
     scenario.workload.recipients = Recipients::Shard(SHARD);
     let mut simulation = start_simulation(scenario)?;
+    // The shard stops with a batch in its inbox, since its sources refuse transfers soon afterwards.
+    simulation.run_until(10 * SECOND, |state| {
+        state.head().ledger().iter_pending_chunks().any(|(_, source)| source != SHARD)
+    })?;
     let stopped = list_replicas(&simulation, SHARD);
     simulation.inject_lasting_fault(FaultKind::Outage(Outage::Kill), stopped);
     finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
