@@ -14,7 +14,7 @@ The simulator shows it at that rate only with 100 hosts. With 50 it recovers wit
 |---|---|
 | The proposer's thread fell behind its messages | Five of 48 blocks had 12 to 23 chunks, although all were certified in time. This was the largest cause, and its fixes are in consensus |
 | The doubled chunks after such a block were late too | Nine heights at the onset |
-| Optional spare seats | A lead of 450 ms made four blocks look early. Committees went from 63 to 76 members, and the next seven blocks lacked timely chunks |
+| Optional spare seats | A lead of 450 ms made four blocks look early. Committees went from 63 to 76 members, and the next eight blocks were late or incomplete |
 | Members that were falsely called silent | The slowest members of late chunks counted as failed. In the simulator, 14 of 400 validators took committees from 57 to 70 members, in the heights that carried the backlog |
 | Slow machines had duties again | A record counted misses only with two-thirds of all stake timely, so 5% could be demoted instead of 30%. In 21 steady heights, 8 of the 10 stragglers that had not grown came from producers on the slowest machines |
 | Growth just too late | The other 5 stragglers of those heights. Trickling endorsements postponed it to about 500 ms |
@@ -31,7 +31,7 @@ These were no causes:
 
 1. **`Feature::RunningQuorums`, version 6.** A record counts misses if a quorum has signed, and over two-thirds of the *running* stake is timely: all but the validators that are absent and have not signed it. Proposers keep 70% of that stake timely.
 2. **A member that has signed another certificate of the block is not silent at once.**
-3. **No optional spare seats,** at first while over a twentieth of stake was unreachable, and then [never](#the-optional-spare-seats).
+3. **No optional spare seats** while over a twentieth of stake is unreachable.
 4. **Growth ends its wait while the added members can still make the block,** unless the network is loaded.
 5. **A backup probes all validators that the latest record lacks,** except in silent regions. It is the next producer, so the verdicts precede its first segment. A producer's probes also leave sooner if its lead and the queues need that.
 
@@ -66,17 +66,6 @@ The onset sets each p99. From the eighth second on, seed 3 had 1.9 to 2.2 s in b
 
 On one set of the reference network, with the changes to consensus and early chunks too, the p99 during 50 s without a region fell from 3.95 to 2.70 s, and the share of chunks rose from 95.3 to 99.85%. Steady seconds had 2.0 to 2.2 s.
 
-### The optional spare seats
-
-They gave an unloaded network 53 instead of 44 members, and are deleted. `protocol.unloaded_spare_seat_percent` is ignored. Commit 6e67c5fe still has them.
-
-| Healthy, one run each | With: credit p50, p99 | Without | Bytes without |
-|---|---|---|---|
-| Reference network, 25,000/s | 1.18, 1.89 s; 1.18, 1.73 s in a second run without early chunks | 1.15, 1.69 s, also without vote relays | 10 to 14% fewer |
-| Simulator, 42 hosts, 50,000/s | 1.27, 1.81 s | 1.24, 1.84 s | 14% fewer witness bytes |
-
-On the real machines, the last certificate came 326 instead of 305 ms after the close. That run's lost region had a p99 of 3.05 instead of 2.70 s, all from its onset, which also differs with the moment of the cut.
-
 ## What failed, and wrong guesses
 
 - **I expected the longer committees to explain 50,000/s.** With no silent members and fixed spare seats, the simulated p99 only fell from 9.0 to 7.1 s.
@@ -99,5 +88,5 @@ On the real machines, the last certificate came 326 instead of 305 ms after the 
 
 ## Tests
 
-`stopped_validators_do_not_count_toward_the_timely_quorum_from_version_6`, `members_that_sign_other_chunks_of_a_block_are_not_replaced_after_one_miss`,
+`stopped_validators_do_not_count_toward_the_timely_quorum_from_version_6`, `members_that_sign_other_chunks_of_a_block_are_not_replaced_after_one_miss`, `outage_ends_the_additional_spare_seats_at_once`,
 `trickling_endorsements_delay_growth_only_while_it_stays_timely` and `first_segments_leave_out_stopped_validators`. The earlier time of a producer's probes has no test of its own.

@@ -24,6 +24,3 @@ Version 5 shows that too. Its cause was not traced.
 
 **Restored.** The excess was the optional spare seats, which cost more copies while a region is left out. Producers [no longer add them](members-in-an-outage.md) during an outage, so the limit of 10% applies to each cut again.
 The 40 cuts of seeds 1 to 5 have 34 to 37 recipients.
-
-**Without optional spare seats,** which were then deleted, a healthy network has 33 or 34 recipients instead of 37. The counts after a cut fell less, to 33 to 36, and once were 39. Missing seed reveals explain a part of that, and the rest was not traced.
-The test keeps its limits as numbers: 40 after each cut, and finally 37 after the first. They are the same counts as before, but a larger margin above the healthy one.

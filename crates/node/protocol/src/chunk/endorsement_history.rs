@@ -11,6 +11,9 @@
 //! A validator that withholds only some endorsements looks like a distant one. What shows it is that
 //! certificates lack more seats than the silent and the absent validators explain.
 //!
+//! Spare seats shorten the wait for the slowest members, but each costs three copies of the witness. A
+//! network therefore gets more of them only while its certificates are early.
+//!
 //! This is only a hint for the first recipients of a witness, so a wrong record costs only time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,13 +40,20 @@ const MAX_SPARE_FACTOR: f64 = 3.0;
 const LATE_SIGNER_BLOCKS: u64 = 3;
 /// A block is early if it had the certificates of most shards within the timeout divided by this.
 const EARLY_TIMEOUT_DIVISOR: u32 = 3;
+/// This many early blocks in a row show spare capacity.
+const MIN_EARLY_BLOCK_COUNT: u32 = 4;
+/// Whole seats let a committee exceed its spare factor by up to this multiple.
+const MAX_SPARE_ROUNDING: f64 = 1.3;
 
 #[derive(Default)]
 pub(crate) struct EndorsementHistory {
-    /// The spare factor of a healthy network.
+    /// The spare factor of a healthy network under load.
     min_spare_factor: f64,
-    /// Whether the head's block is early.
-    is_early: bool,
+    unloaded_spare_factor: f64,
+    /// The number of consecutive early blocks through the head.
+    early_block_count: u32,
+    /// The highest height whose producers may have used `unloaded_spare_factor`.
+    last_early_height: Height,
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
     /// For each validator, the latest block that recorded it as late but had its endorsement.
@@ -56,8 +66,10 @@ pub(crate) struct EndorsementHistory {
 
 impl EndorsementHistory {
     pub fn new(config: &ProtocolConfig) -> Self {
-        let min_spare_factor = f64::from(config.spare_seat_percent.max(1)) / 100.0;
-        Self { min_spare_factor, ..Self::default() }
+        let [min_spare_factor, unloaded_spare_factor] =
+            [config.spare_seat_percent, config.unloaded_spare_seat_percent]
+                .map(|percent| f64::from(percent.max(1)) / 100.0);
+        Self { min_spare_factor, unloaded_spare_factor, ..Self::default() }
     }
 
     /// Records the certificates of `block`, whose parent is `parent`. A member for which
@@ -69,7 +81,7 @@ impl EndorsementHistory {
         is_reachable: impl Fn(ValidatorId) -> bool,
     ) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
-        let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
+        let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor(false));
         let record = find_timely_record(parent.duties(), block);
         let first_height = block.header.height.saturating_sub(LATE_SIGNER_BLOCKS - 1);
         self.late_signers.retain(|_, height| *height >= first_height);
@@ -101,7 +113,7 @@ impl EndorsementHistory {
             }
             let prefixes = Vec::from_iter(committee.iter_prefixes(|id| is_counted[id.as_index()]));
             let Some((whole, shorter)) = prefixes.split_last() else { continue };
-            self.record_spare_factor(compute_spare_factor(whole));
+            self.record_spare_factor(height, compute_spare_factor(whole));
             if chunk.header.delay_blocks > 0
                 && height <= self.unloaded_height.saturating_add(2)
                 && let Some(first) = shorter.iter().find(|prefix| {
@@ -127,7 +139,17 @@ impl EndorsementHistory {
         let early_chunks = (block.body.chunks.iter()).filter(|chunk| {
             chunk.header.delay_blocks == 0 && u32::from(chunk.certified_after_ms) <= max_ms
         });
-        self.is_early = 2 * early_chunks.count() > usize::from(parent.spec().shard_count());
+        let is_early = 2 * early_chunks.count() > usize::from(parent.spec().shard_count());
+        self.record_timing(block.header.height, is_early);
+    }
+
+    fn record_timing(&mut self, height: Height, is_early: bool) {
+        self.early_block_count =
+            if is_early { self.early_block_count.saturating_add(1) } else { 0 };
+        if self.early_block_count >= MIN_EARLY_BLOCK_COUNT {
+            // Segments leave before their parent block is final.
+            self.last_early_height = height.saturating_add(2);
+        }
     }
 
     fn record_member(&mut self, member: ValidatorId, has_signed: bool) {
@@ -135,24 +157,34 @@ impl EndorsementHistory {
         *miss_rate += SAMPLE_WEIGHT * (f32::from(!has_signed) - *miss_rate);
     }
 
-    fn record_spare_factor(&mut self, spare_factor: f64) {
+    /// Records a certificate of the execution height `height`. One that uses only the spare seats of
+    /// an unloaded network must not keep them under load.
+    fn record_spare_factor(&mut self, height: Height, spare_factor: f64) {
+        let is_optional = height <= self.last_early_height
+            && self.unloaded_spare_factor > self.min_spare_factor
+            && spare_factor <= self.unloaded_spare_factor * MAX_SPARE_ROUNDING;
         self.spare_factors.truncate(SPARE_SAMPLE_COUNT - 1);
-        self.spare_factors.push_front(spare_factor);
+        self.spare_factors.push_front(if is_optional { 0.0 } else { spare_factor });
     }
 
-    /// Returns the spare factor that has sufficed for most recent chunks.
-    pub fn estimate_spare_factor(&self) -> f64 {
+    /// Returns the spare factor that has sufficed for most recent chunks. Early certificates raise it
+    /// unless `has_outage`: they may be due to a long lead, and each spare seat then costs more copies.
+    pub fn estimate_spare_factor(&self, has_outage: bool) -> f64 {
         let mut factors = Vec::from(self.spare_factors.clone());
         factors.resize(SPARE_SAMPLE_COUNT, 0.0);
         factors.sort_unstable_by(f64::total_cmp);
         let factor = factors[SPARE_SAMPLE_COUNT * SPARE_PERCENTILE / 100];
-        (SPARE_DISCOUNT * factor).clamp(self.min_spare_factor, MAX_SPARE_FACTOR)
+        let is_unloaded = self.early_block_count >= MIN_EARLY_BLOCK_COUNT && !has_outage;
+        let unloaded_factor = if is_unloaded { self.unloaded_spare_factor } else { 0.0 };
+        (SPARE_DISCOUNT * factor)
+            .max(unloaded_factor)
+            .clamp(self.min_spare_factor, MAX_SPARE_FACTOR)
     }
 
     /// Returns whether the network is loaded and recent certificates have `validator`, although their
     /// blocks record it as late.
     pub fn is_late_signer(&self, validator: ValidatorId) -> bool {
-        !self.is_early && self.late_signers.contains_key(&validator)
+        self.early_block_count == 0 && self.late_signers.contains_key(&validator)
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
@@ -169,10 +201,35 @@ mod tests {
     fn spare_factor_follows_the_highest_15_percent_of_certificates() {
         for (high_count, high_factor, expected) in [(9, 2.5, 1.0), (10, 2.5, 2.0), (10, 9.0, 3.0)] {
             let mut history = EndorsementHistory { min_spare_factor: 1.0, ..Default::default() };
-            (0..100).for_each(|_| history.record_spare_factor(1.2));
-            (0..high_count).for_each(|_| history.record_spare_factor(high_factor));
-            assert_eq!(history.estimate_spare_factor(), expected, "high_count {high_count}");
+            (0..100).for_each(|_| history.record_spare_factor(Height(1), 1.2));
+            (0..high_count).for_each(|_| history.record_spare_factor(Height(1), high_factor));
+            assert_eq!(history.estimate_spare_factor(false), expected, "high_count {high_count}");
         }
+    }
+
+    #[test]
+    fn additional_spare_seats_need_four_early_blocks_and_end_with_one_other() {
+        for (used_factor, expected) in
+            [(0.8, [0.3, 0.3, 0.3, 0.7, 0.7, 0.3]), (2.5, [0.3, 0.3, 0.3, 0.7, 2.0, 2.0])]
+        {
+            let mut history = EndorsementHistory::new(&ProtocolConfig::default());
+            let actual = [1, 2, 3, 4, 5, 6].map(|height| {
+                if height > 4 {
+                    (0..64).for_each(|_| history.record_spare_factor(Height(height), used_factor));
+                }
+                history.record_timing(Height(height), height < 6);
+                history.estimate_spare_factor(false)
+            });
+            assert_eq!(actual, expected, "used_factor {used_factor}");
+        }
+    }
+
+    #[test]
+    fn outage_ends_the_additional_spare_seats_at_once() {
+        let mut history = EndorsementHistory::new(&ProtocolConfig::default());
+        (1..=4).for_each(|height| history.record_timing(Height(height), true));
+        let actual = [false, true].map(|has_outage| history.estimate_spare_factor(has_outage));
+        assert_eq!(actual, [0.7, 0.3]);
     }
 
     #[test]

@@ -5,8 +5,8 @@
 //! is left out only if it fails this node's own probes.
 //!
 //! - Spare seats: 30% of the square root of the sum of the members' squared seat counts: about 3 on
-//!   a healthy reference network, and never less than one member holds. They rise to 300% if recent
-//!   certificates have needed more.
+//!   a healthy reference network, and never less than one member holds. They are 70% while certificates
+//!   are early and there is no outage, and rise to 300% if recent ones have needed more.
 //! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either
 //!   draw with fewer, which still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.
@@ -28,6 +28,8 @@ use crate::context::{Context, height_context::HeightContext};
 
 /// One record may be that of a slow proposer, or lack a timely quorum.
 const SUSPECT_RECORD_COUNT: usize = 3;
+/// It is an outage if the unreachable validators have more than the total stake divided by this.
+const OUTAGE_STAKE_DIVISOR: u64 = 20;
 /// Weighs copies against spare seats. From 2 on, healthy committees would lose spare seats too.
 const COPY_COST_EXPONENT: f64 = 1.5;
 
@@ -40,7 +42,10 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
     let committee = match chain.config.fixed_seat_count {
         Some(seat_count) => duties.draw_committee(shard, seat_count),
         None => {
-            let spare_factor = chain.endorsement_history.estimate_spare_factor();
+            let validators = duties.validators();
+            let has_outage = validators.sum_stake(unreachable.iter().copied())
+                > validators.total_stake() / OUTAGE_STAKE_DIVISOR;
+            let spare_factor = chain.endorsement_history.estimate_spare_factor(has_outage);
             let drawn = choose_cheapest_committee(duties, shard, is_counted, spare_factor);
             if can_certify(&drawn, is_counted) {
                 drawn

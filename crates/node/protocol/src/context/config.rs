@@ -75,9 +75,9 @@ pub struct ProtocolConfig {
     /// members' squared seat counts. Fewer save copies, but a certificate then waits for slower members.
     /// See `journal/fault-onset.md`.
     pub spare_seat_percent: u8,
-    /// Ignored. It added seats in release 0.5.0. See `journal/members-in-an-outage.md`.
-    #[serde(skip_serializing)]
-    pub unloaded_spare_seat_percent: Option<u8>,
+    /// Replaces `spare_seat_percent` if it is higher, while most certificates are early. See
+    /// `journal/fault-onset.md`.
+    pub unloaded_spare_seat_percent: u8,
     /// Always uses the smallest committee with at least this many seats, or the largest one.
     /// Off by default, because adapting to participation halves the work in a healthy network. A
     /// high value avoids the few omitted heights when much stake fails at once, for networks with
@@ -112,7 +112,7 @@ impl Default for ProtocolConfig {
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
             spare_seat_percent: 30,
-            unloaded_spare_seat_percent: None,
+            unloaded_spare_seat_percent: 70,
             fixed_seat_count: None,
             signature_hints: !has_ifma(),
             confirmed_unix_seconds: None,

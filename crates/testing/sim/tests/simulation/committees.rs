@@ -71,7 +71,7 @@ fn loss_of_a_tenth_of_stake_adds_few_copies_and_sends_it_none() -> TestResult {
 #[test]
 fn lost_region_is_skipped_with_few_more_copies() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 324, 4);
-    scenario.config.max_direct_bytes = 0;
+    (scenario.config.max_direct_bytes, scenario.config.unloaded_spare_seat_percent) = (0, 0);
     let lost = BTreeSet::from_iter(
         scenario.iter_nodes().filter(|&node| scenario.get_region_index(node) == 0),
     );

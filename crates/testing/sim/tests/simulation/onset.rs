@@ -37,9 +37,10 @@ fn count_recipients(simulation: &mut Simulation) -> Result<usize, Violation> {
 
 #[test]
 fn cut_region_costs_no_shard_two_blocks_in_a_row_and_leaves_no_long_committees() -> TestResult {
-    // A healthy network has 33 or 34. The seed reveals that a cut region misses add a few.
-    const MAX_COUNT: usize = 40;
-    const MAX_COUNT_AFTER_FIRST_CUT: usize = 37;
+    // A new network adds its spare seats at height 5 or 6.
+    let mut healthy = start_network()?;
+    finalize_blocks(&mut healthy, 1)?;
+    let healthy_count = count_recipients(&mut healthy)?;
     for (blocks_inbound, phase_ms) in [(true, 0), (false, 400)] {
         let mut simulation = start_network()?;
         finalize_blocks(&mut simulation, 2)?;
@@ -59,10 +60,10 @@ fn cut_region_costs_no_shard_two_blocks_in_a_row_and_leaves_no_long_committees()
             simulation.run_for(end_time.saturating_sub(simulation.now()))?;
             finalize_blocks(&mut simulation, 4)?;
             let later_count = count_recipients(&mut simulation)?;
-            assert!(later_count <= MAX_COUNT, "later_count {later_count}");
+            assert!(10 * later_count <= 11 * healthy_count, "{healthy_count}, then {later_count}");
             let final_count = count_recipients(&mut simulation)?;
-            let max_count = if region_index == 0 { MAX_COUNT_AFTER_FIRST_CUT } else { MAX_COUNT };
-            assert!(final_count <= max_count, "final_count {final_count}");
+            let max_count = if region_index == 0 { healthy_count } else { 11 * healthy_count / 10 };
+            assert!(final_count <= max_count, "{healthy_count}, finally {final_count}");
         }
     }
     Ok(())
