@@ -1,7 +1,7 @@
 //! Verifies most chunk certificates of a block while its proposer still waits for the last ones.
 //!
-//! A precommit waits for that verification, which on a busy machine outlasts the prevotes. The proposer
-//! therefore sends its certificates ahead, each time that it has half of those that it has not sent.
+//! A precommit waits for that verification, which without a region outlasts the prevotes. The proposer
+//! then sends its certificates ahead, each time that it has half of those that it has not sent.
 //!
 //! A preview only says that some validators have signed some digests. It saves work only if the block has
 //! exactly those claims, and no block is invalid because of it. See `journal/certificate-previews.md`.
@@ -29,9 +29,6 @@ pub const CERTIFICATE_COST_BYTES: usize = 16_000;
 const MIN_PREVIEW_SIZE: usize = 8;
 /// Bounds the work that is wasted if the proposal arrives during a job.
 const MAX_BATCH_SIZE: usize = 18;
-/// Time into a height before which a proposer sends no preview while all regions answer. Until then the
-/// certificates arrive so close together that a preview would only delay the proposal.
-const HEALTHY_DELAY_MS: u32 = 250;
 /// A voter accepts this many certificates for each shard in all rounds of a height.
 const MAX_CLAIMS_PER_SHARD: usize = 2;
 
@@ -143,9 +140,8 @@ impl Consensus {
         {
             return;
         }
-        if context.peers.reachability.sum_unanswered_stake() == 0
-            && context.timers.poll_delay(context.chain.height_start, HEALTHY_DELAY_MS).is_pending()
-        {
+        // With all regions, the quorum does not wait for slow verifiers, and previews only cost CPU time.
+        if context.peers.reachability.sum_unanswered_stake() == 0 {
             return;
         }
         let certificates = assembler.final_claims.drain(..).map(|claim| {

@@ -8,18 +8,31 @@ use basalt_types::{BlsSignature, Height, PeerId, Round, ShardId};
 
 use crate::support::*;
 
+const REGION_COUNT: u16 = 4;
 const SHARD_COUNT: u16 = 17;
 /// It outlasts the prevotes, and fits between the first preview and the deadline.
 const VERIFICATION_TIME: Duration = Duration::from_millis(240);
 
-/// Returns a network, and the first height whose chunks cannot have been sent yet.
+/// Returns a network without a region, and the first height whose chunks cannot have been sent yet.
+/// That height's proposer is reachable.
 fn start_network(validator_count: usize) -> Result<(Simulation, Height), Violation> {
     let mut scenario = Scenario::new(get_seed(), validator_count, SHARD_COUNT);
     scenario.workload.requests_per_second = 0;
     scenario.hardware.block_verification_time = VERIFICATION_TIME;
     let mut simulation = start_simulation(scenario)?;
-    let height = finalize_blocks(&mut simulation, 3)?[2].head.following_duties().height();
+    cut_first_region(&mut simulation, validator_count as u16);
+    finalize_blocks(&mut simulation, 10)?;
+    while simulation.head().following_duties().get_proposer(Round(0)).0.is_multiple_of(REGION_COUNT)
+    {
+        finalize_blocks(&mut simulation, 1)?;
+    }
+    let height = simulation.head().following_duties().height();
     Ok((simulation, height))
+}
+
+fn cut_first_region(simulation: &mut Simulation, validator_count: u16) {
+    let nodes = (0..validator_count).step_by(REGION_COUNT.into()).map(PeerId);
+    simulation.inject_fault(ISOLATION, nodes, 3600 * SECOND);
 }
 
 /// Returns whether `message` is an endorsement of the last shard. Without those, a proposer waits until its deadline.
@@ -50,13 +63,13 @@ fn block_that_waits_for_one_chunk_is_final_sooner_with_previews() -> TestResult 
 }
 
 #[test]
-fn early_block_has_previews_only_without_a_region() -> TestResult {
+fn blocks_have_previews_only_without_a_region() -> TestResult {
     for is_cut in [false, true] {
         let mut scenario = Scenario::new(get_seed(), 32, SHARD_COUNT);
         scenario.workload.requests_per_second = 0;
         let mut simulation = start_simulation(scenario)?;
         if is_cut {
-            simulation.inject_fault(ISOLATION, (0..32).step_by(4).map(PeerId), 3600 * SECOND);
+            cut_first_region(&mut simulation, 32);
         }
         finalize_blocks(&mut simulation, 10)?;
         let heights = Rc::new(RefCell::new(BTreeSet::new()));
@@ -76,7 +89,7 @@ fn early_block_has_previews_only_without_a_region() -> TestResult {
         assert!(!early.is_empty(), "is_cut {is_cut}");
         let has_previews =
             early.iter().any(|record| heights.borrow().contains(&record.head.height()));
-        assert_eq!(has_previews, is_cut);
+        assert_eq!((has_previews, !heights.borrow().is_empty()), (is_cut, is_cut));
     }
     Ok(())
 }
