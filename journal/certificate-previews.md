@@ -14,7 +14,7 @@ Meanwhile the proposer had held half of the certificates for 150 to 300 ms, whil
 Under `Feature::Previews`, which only keeps the message from release 0.5.0:
 
 1. A proposer sends the certificates that it has verified and not sent, once they number at least 8 and at least as many as are missing. With 64 shards that is 32, 16 and 8. It leaves out those that a better chunk may replace.
-   While all regions answer, it sends none in the first 250 ms of the height.
+   While all regions answer, it sends none.
 2. A preview has only the digests, signers and signatures, about 190 bytes a chunk. It is signed, and takes the proposal's primary relays, without a backup or a repetition.
 3. A voter verifies the sums of batches of up to 18, one at a time and at the lowest priority, until a proposal arrives.
 4. The job of the block subtracts each valid batch of which the block has every claim, and verifies the rest.
@@ -60,8 +60,9 @@ The later runs also have the [higher priority](central-duties.md) of collectors,
 So the gain is 50 to 70 ms in the late blocks, which set the p99, and none in the early ones. I had expected 90 ms in most: once proposers kept up, the leads were half of those in the first trace.
 
 In a healthy network the lead is mostly under 110 ms and half of the validators are on standby. There previews delayed the proposal by about 10 ms (278 against 286 to 292 ms to finality, over 6 or 7 heights each), and cost 4.4 messages for each validator.
-That led to the wait of 250 ms, which has not run on the reference network.
+A wait of 250 ms in such a network (05fc96fa) still sent previews in most heights. At 100,000/s they took 100 to 135 ms of a machine's second, and the votes took about 300 ms with and without them. So only an outage has previews.
+The tests of previews therefore now run without a region, with the same assertions.
 
 ## Cost
 
-None in a healthy height that is proposed within 250 ms. Otherwise three to five more messages and 11 kB for each validator. Each batch costs about 1 ms more than its share of one sum, so a block takes about 4 ms more of 27 (calculated). A proposal that arrives during a batch wastes that one.
+None in a healthy network. Otherwise three to five more messages and 11 kB for each validator. Each batch costs about 1 ms more than its share of one sum, so a block takes about 4 ms more of 27 (calculated). A proposal that arrives during a batch wastes that one.

@@ -78,7 +78,7 @@ So a transfer costs no more in a settled overload than at the capacity, where pr
 
 ## The reference network
 
-One run of a profile-guided build of 6e67c5fe, with other changes and on other machines than the 28 s. The overload finalized 102,800/s. The 25,000/s after it had a p99 of 10.7 s over 30 s, and each second's p99
+One run of 6e67c5fe, with other changes and on other machines than the 28 s. The overload finalized 102,800/s. The 25,000/s after it had a p99 of 10.7 s over 30 s, and each second's p99
 was below 2 s from the 13th on. **That misses the 10 blocks by two.** The first second had 16.8 s. Its cause was not traced; in the simulator it is the slowest shard and the clients' backoff.
 
 ## What stands in the way of the rate under overload

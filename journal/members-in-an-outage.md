@@ -68,6 +68,8 @@ On one set of the reference network, with the changes to consensus and early chu
 
 ## What failed, and wrong guesses
 
+- **Deleting the optional spare seats** (6faf2f69). One run on one set of machines showed no loss, and 10 to 14% fewer bytes. On the next set, [three runs](time-budget-0.6.0.md#tenth-full-run) had one or two growths in each block
+  instead of 0.15, and a p99 of 1.85 to 1.97 s at 25,000/s. The seats are restored.
 - **I expected the longer committees to explain 50,000/s.** With no silent members and fixed spare seats, the simulated p99 only fell from 9.0 to 7.1 s.
 - **Postponing a growth that cannot make its own block** changed nothing measurable.
 - **A second probe of the producer by its backup,** tried together with the first record: 97.2 instead of 96.1% of chunks after a power loss, and the same p99. It risks false takeovers, and stayed out.
@@ -80,7 +82,7 @@ On one set of the reference network, with the changes to consensus and early chu
 |---|---|---|
 | A region, 25,000/s | 2.70 s with the onset | The first six seconds had 3.0 to 4.2 s. The first height needed a second round, and five chunks of the third were late |
 | A region, 50,000/s | About 33,000/s finalized before these changes, with a median of 69 members | Capacity. The fewest members would carry about 39,000/s (calculated) |
-| The same afterwards, on faster machines with a profile-guided build | A p99 of 14.4 s, with a growing backlog and 70% of the chunks | The median machine was 70% busy, and a certificate took 700 to 1,100 ms. Growth and skipped members keep the median at about 70 members instead of 62 |
+| The same afterwards, on faster machines | A p99 of 14.4 s, with a growing backlog and 70% of the chunks | The median machine was 70% busy, and a certificate took 700 to 1,100 ms. Growth and skipped members keep the median at about 70 members instead of 62 |
 | Power loss, 50,000/s | Simulated: 3.8 to 5.0 s | The onset. Committees that lose members after their probes grow at about 350 ms, and are certified up to 100 ms too late. Doubled chunks follow |
 | `mixed-stragglers`, 45,000/s | Simulated: 5.4 s, against 5.2 s before | Hosts with slow disks or lossy links answer probes, but endorse 400 to 800 ms late, so up to two thirds of the committees grow. Leaving them out [costs as much](slow-members.md#what-an-oracle-gains) |
 

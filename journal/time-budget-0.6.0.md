@@ -76,3 +76,73 @@ On the last build, 200,000/s for a minute finalized 102,800/s. At 25,000/s after
 ## Questions for the tenth full run
 
 How does the code that stays compare with release 0.5.0, in three alternating runs on one set of machines? What does each case measure at its full length, and do the history check and the audit pass?
+
+## Tenth full run
+
+One set of machines for an hour. Their hosts took 3 to 5% of the CPU time, and 30 to 60% on three machines. Each row is a new chain, in the order of the runs, with one load generator for all builds.
+The figures are the credit p50 and p99 in seconds, over 20 s, 20 or 25 s, and the 40 s of the fault.
+
+| Build | 25,000/s | 100,000/s, and late chunks | No region, 25,000/s, and late chunks |
+|---|---|---|---|
+| 0.5.0 | 1.13, 1.68 | 1.74, 3.51; 6% | 1.60, 3.10; 3.1% |
+| 05fc96fa | 1.19, 1.97 | 1.81, 5.06; 8% | 1.55, 2.85; 0.6% |
+| 0.5.0 | 1.11, 1.65 | 1.82, 4.41; 15% | 1.70, 3.05; 3.7% |
+| 05fc96fa | 1.22, 1.85 | 2.86, 7.17; 31% | 1.60, 3.55; 1.7% |
+| 0.5.0 | 1.17, 1.77 | 1.77, 3.94; 7% | 1.85, 3.70; 8.3% |
+| 05fc96fa | 1.22, 1.90 | 2.44, 5.98; 26% | 1.60, 2.95; 0.7% |
+| 6e67c5fe without early chunks and vote relays | 1.22, 2.03 | 1.77, 4.22; 7% | |
+| 05fc96fa on a chain of version 5 | 1.21, 1.81 | 3.16, 7.36; 37% | |
+| d1a81146, before the work on speed | 1.17, 1.80 | 2.26, 5.78; 21% | |
+| **d56ff544:** optional spare seats again, and previews only in an outage | 1.17, 1.73 | 2.37, 5.93; 25% | |
+
+**05fc96fa was slower than 0.5.0 on a healthy network.** At 25,000/s, one or two committees grew in each block instead of 0.15, because [optional spare seats](members-in-an-outage.md#what-failed-and-wrong-guesses) had been deleted on the evidence of one run. d56ff544 restores them.
+
+**At 100,000/s,** every build of 0.6.0 lost 14,000 to 37,000 packets a second, against 3,000 to 8,000, also d1a81146. One machine was starved. Its validators of 0.5.0 were not ready in time in two runs and kept failing their handshakes, while those of 0.6.0 stay connected
+and shed stale packets. Three more runs of 20 s therefore left that machine out:
+
+| 100,000/s without the starved machine | d56ff544 | 0.5.0 | d56ff544 |
+|---|---|---|---|
+| Credit p50, p99, and late chunks | 1.75, 4.70; 6% | 1.68, 4.03; 5% | 1.66, 3.32; 2% |
+
+So the builds are level without it, and **a starved machine that stays connected probably costs 0.6.0 more than its crash would.** The mechanism was not traced. It may also explain the case without 10 machines below.
+
+The longer cases ran once, 0.5.0 at the start of the hour and d56ff544 after 35 minutes:
+
+| Case | 0.5.0 | d56ff544 | Against the limit |
+|---|---|---|---|
+| 200,000/s for 60 s | 100,000/s | 115,000/s | A third of the rate |
+| 25,000/s for 30 s after that | 10.3, 30.0; the last second had 4.5 s | 1.51, 13.1; under 2 s from the 15th second | |
+| Uneven, 100,000/s for 30 s | 3.8, 24.6 | 4.5, 29.8 | 21 times |
+| 50,000/s, 30 s without 10 machines | 1.80, 3.40 | 2.40, **6.00** | 4.2 times |
+| 50,000/s, 30 s without a region | 5.6, 14.4 | 3.75, 10.0 | 7 times |
+
+The steps, in ms after the chunks close, when half, 90% and all of the machines had finished. The threads were sampled once a second, so the cores' work is given for the whole case, in ms of a machine's 4,000.
+
+| Step | Healthy, 25,000/s | No region, 25,000/s (05fc96fa, third run) | No region, 50,000/s | 100,000/s | Uneven |
+|---|---|---|---|---|---|
+| Chunk built | 12, 14, 28 | 12, 16, 50 | 20, 61, 103 | 28, 97, 311 | 36, 135, 356 |
+| Witness received | 154, 208, 597 | 273, 419, 774 | 527, 653, 750 | 870, 1,267, 1,867 | 930, 1,366, 1,687 |
+| Chunk certified | 243, 272, 309 | 372, 437, 515 | 516, 642, 768 | 562, 918, 1,271 | 696, 1,128, 1,408 |
+| Block proposed | 315 | 482 | 649 | 682 | 686 |
+| Final | 604, 622, 964 | 882, 902, 1,352 | 981, 1,004, 1,164 | 982, 1,034, 3,351 | 984, 1,012, 1,444 |
+| Busy, of that the network threads, and stolen | 1,667, 502, 171 | 2,033, 559, 201 | 2,177, 629, 170 | 2,732, 768, 174 | 2,759, 842, 167 |
+
+Without a region, those means include the stopped machines.
+
+Our scripts once started two networks on the same machines. Those runs are left out.
+
+On one idle machine, `scripts/benchmark --accounts 1000000 --rate 20000 --seconds 20 --seed 7` ran three times, alternating with the first baseline. c838e27 finalized 7,700 to 8,100/s with a p99 of 38 to 43 s, and has no audit. d56ff544 finalized all with 1.24 to 1.31 s, and passed its audit.
+
+## What stands in the way
+
+| Case | Cause, and its measurement |
+|---|---|
+| No region, 25,000/s | The onset: the first 5 to 10 s have 3 to 6 s, because the first proposer or members may be lost and late chunks double. Later seconds have 2.0 to 2.3 s, since a timely block is final 880 ms after its chunks close |
+| A fault at 50,000/s | Capacity. About 70 members on three quarters of the machines need 516 ms for the median certificate, and 40% of the chunks are late. Why 10 lost machines cost more than in 0.5.0 was not traced |
+| 100,000/s | Bytes. A machine moves 40 MB a second each way, and half of its busy time is [packets](validator-cpu.md). The slower machines receive a witness after more than the 600 ms of the timeout |
+| Uneven shards | A cold transfer has 780 witness bytes instead of 605, so the case exceeds the capacity of all shards. [70,000/s](hot-shards.md) had 2.6 s on the ninth set |
+| After an overload | The pools hold [about six blocks](measured-backlog.md) of the overload's rate, and drain beside the new load |
+| Overload | 90% of the chunks are late, so a shard has a chunk in every second block. [Overlapping the heights](early-chunks.md) gained nothing |
+| A coalition | [62%](coalitions.md) in the simulator, and 67% with perfect defenses against its members and relays |
+
+100,000/s did not run for five minutes. Slow stake, packet loss, a real power loss and a one-way cut did not run on 0.6.0.

@@ -245,7 +245,7 @@ The last producer now closes 29 instead of 213 ms after the median. The machines
 **What stands in the way now.** Members are drawn, so slow ones cannot be avoided as producers and relays can. A committee either waits for them, or adds about three seats for each one that it leaves out. Their capacity therefore is the network's,
 although the median machine is 60% busy. A fault takes the remaining margin: this set was at its limit for timely chunks at 50,000/s without any fault. From the proposal to finality takes 340 ms, against a [limit of 215](consensus-traffic.md).
 
-The other cases of 168064c9 are in the [manual](../docs/performance.md#reference-network). After a power loss, the p99 rose to 10 s for 25 s once the machines returned, and they needed 80 s or more to connect to all peers.
+The other cases of 168064c9 are in the [last section](#the-cases-of-release-050). After a power loss, the p99 rose to 10 s for 25 s once the machines returned, and they needed 80 s or more to connect to all peers.
 Under overload, all shards still fall into one phase, with blocks of about 130,000 and 10,000 transfers in turn.
 
 ## Questions for the seventh full run
@@ -256,7 +256,7 @@ What do the cases measure that have never run there: five minutes of load, 40 mi
 ## Seventh full run (commit 8e9ea9f0)
 
 One set of machines for 45 minutes. It lost 3 to 6% of its CPU time in most cases and up to 10% in three, against 10 to 17% before. **No earlier commit ran on it, so the set and the code cannot be told apart.** The healthy path has hardly changed
-since the sixth run, so the step from 76,000 to over 100,000/s is probably the set's. The [manual](../docs/performance.md#reference-network) has each case. These are the steps of the first 68 heights of the five-minute runs, in ms after the chunks close,
+since the sixth run, so the step from 76,000 to over 100,000/s is probably the set's. The [last section](#the-cases-of-release-050) has each case. These are the steps of the first 68 heights of the five-minute runs, in ms after the chunks close,
 when half, 90% and all of the machines had finished.
 
 | Step | 50,000/s | 100,000/s | 100,000/s, cold | Limit |
@@ -298,5 +298,32 @@ Blocks of 500 ms came every 530 to 550 ms. A certificate and the votes take long
 
 **What was checked.** The load generator's own model found no mismatch in any run that finished its report. The histories of earlier cases filled the load machines' disks during the power loss, so its history check and its merged report are missing,
 and its figures are from the logs of three partitions. Its audit passed, with 4.6 million transactions. The history check passed for the cold case. Neither ran on the five-minute runs, which would have cost more machine time than was left.
+
+## The cases of release 0.5.0
+
+These are of the seventh run. Cases start from an idle network, and a fault lasts 40 s.
+
+| Healthy | Target | Credit p50, p99 |
+|---|---|---|
+| 100,000/s for 5 minutes | 1.7 s, 99.9% of chunks | 1.58 s, **3.76 s**, with 97.4% of chunks. The p99 of a typical second is 2.1 s |
+| 50,000/s for 5 minutes | | 1.21 s, 1.75 s, with all chunks |
+| 25,000/s over 40 million accounts, 45 s | 1.6 s | 1.12 s, 1.66 s |
+| Cold accounts at 100,000/s, 15 s | 2.0 s | 2.1 s, 4.9 s |
+| One account receives 10,000 of 50,000/s, 20 s | One more block, at twice those rates | 1.17 s, 1.71 s |
+| 250,000/s offered for 25 s | 160,000/s | It finalizes 104,500/s |
+| [Blocks of 500 ms](../docs/configuration.md) over 40 million accounts, 20 s | | 0.97 s, 2.0 s at 5,000/s; 1.5 s, 3.3 s at 25,000/s |
+
+| Fault at 50,000/s | Target | Credit p50, p99 |
+|---|---|---|
+| A region is cut off; in one direction | 3.0 s | 2.8 s, 6.8 s; 2.1 s, 5.2 s |
+| 10 machines lose power, and two their disks | 3.0 s, ready in 60 s | 1.5 s, 3.3 s over the whole 110 s, and 4.2 s in the worst 10 s. All are ready after 30 s |
+| 20% of stake is slow, and one shard sends 15,000/s | 3.0 s | 1.9 s, 4.5 s for unrelated transfers. The hot shard is overloaded even before the fault |
+| A halt of 30 s | 1.25 times the ideal drain, at 80% of the capacity | Drained in 36 s, or 1.3 times the ideal, at 48% |
+
+The cold accounts passed the history check, and the power loss the audit. The largest process had 909 MB at 100,000/s, and 1,037 MB beside the hot shard.
+
+**The machines decide these figures.** Their hosts took 3 to 10% of the CPU time, and up to 43% on single machines, for which drawn committees must wait. The median machine is 65% busy at 100,000/s.
+A set that lost 9 to 17% carried only 76,000/s with commit 168064c9. At 50,000/s its p99 was 2.4 to 3.0 s, 2.0 s in bursts, 4.3 s with 7,500/s from one account, 4.2 s with 0.5% loss, and 21 s with 20% of stake slow.
+There, `wallet-mix` at 42,000/s reached 510,000 open holds with a p99 of 4.7 to 5.6 s, and an audit took 4.1 GB.
 
 [Later runs](time-budget-0.6.0.md) follow single chunks.
